@@ -183,6 +183,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [five-nodes-on-32-cores](five-nodes-on-32-cores.md) | What limits one machine, and the last release beside this one | 0.2.0 |
 | [an-outside-check](an-outside-check.md) | The promises under faults of nodes and sites, by a separate recorder and judge | 0.2.0 |
 | [older-figures](older-figures.md) | Figures that the manual gave for earlier builds | Up to 0.2.0 |
+| [figures-of-the-manual](figures-of-the-manual.md) | Runs, estimates and benchmark commands that left the manual | Up to 0.4.0 |
 | [sixty-thousand](sixty-thousand.md) | Full size under the default rules, from 38,000 a second to 60,000, and 66 nodes | 0.2.0 |
 | [figures-at-thirty-thousand](figures-at-thirty-thousand.md) | Full size, smaller clusters and floods under `strict` | Up to `842b30a7` |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The main job before and after the fixes up to that commit | `9def077` |

@@ -10,7 +10,7 @@ At full size and 60,000 a second, 0.55 percent timed out, and half of those in a
 | --- | --- |
 | Java's Flight Recorder in memory, dumped on a burst | Our first plan. But a dump onto a full disk ends the process, with no exception to catch: we tried that on a volume of 128 KB. All nodes dump at once, and a full disk causes bursts. It also knows nothing of loops or steal |
 | Read `/metrics` ten times a second | A scrape reads two files for each thread, and gives no stack. Not built |
-| **A line of counts that exist already, and the stack of any loop that is held up** | Chosen. [The manual](../docs/monitoring.md#bursts-of-timeouts) has the columns |
+| **A line of counts that exist already, and the stack of any loop that is held up** | Chosen. [The manual](../docs/monitoring.md#when-transfers-time-out-or-are-refused) has the columns |
 
 It takes 0.007 of a core on a graph node, or 4 µs of a transfer's 1,000. Nodes go by the whole cluster's timeouts, which their ledgers count, since the culprit is often a member that takes no transfers.
 The stacks were worth more than all the counts. It does not watch the log's own threads or those of HTTP, and shows a slow sync only as the machine's wait for its disks.

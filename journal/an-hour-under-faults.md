@@ -2,11 +2,11 @@
 
 This run is older than release 0.1.0, and has not been repeated. It asked whether a retention keeps disk and memory level, and what each fault costs.
 
-The figures are from one run of [`bench/soak`](../docs/testing.md#an-hour-under-faults) on five machines, at `63fd7b5` with seed 1 and TLS. Five AMD EPYC virtual machines each ran a node with four
+The figures are from one run of [`bench/soak`](figures-of-the-manual.md#an-hour-under-faults) on five machines, at `63fd7b5` with seed 1 and TLS. Five AMD EPYC virtual machines each ran a node with four
 processors and a heap of 1 GiB. Node 0 was never restarted, and its machine had four more cores for the client and the commands. The cluster
-loaded 1.5 million transfers of history, and then took 3,000 a second for an hour. The [retention](../docs/retention.md) kept edges for 5 minutes and records for 10.
+loaded 1.5 million transfers of history, and then took 3,000 a second for an hour. The [retention](../docs/operations.md#keep-disks-from-filling) kept edges for 5 minutes and records for 10.
 
-![Disk, memory and latency over the hour](../docs/img/soak.png)
+![Disk, memory and latency over the hour](img/soak.png)
 
 | median | minutes 20 to 40 | minutes 40 to 60 |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The simulator and [the promise check](../docs/promise-check.md) grew up with the code, so they may share its blind spots. The newest parts had seldom met each other on real processes:
+The simulator and [the promise check](../docs/developing.md#run-the-tests) grew up with the code, so they may share its blind spots. The newest parts had seldom met each other on real processes:
 lent seats, the stepped trim, the compressed feed, cold edges, mirrors, restoring on the hosts, and the upgrade from `842b30a7`.
 
 ## The method

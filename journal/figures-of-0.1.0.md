@@ -1,8 +1,8 @@
 # The figures of release 0.1.0
 
-A rate is *sustained* if it meets [every condition](../docs/tools.md#bench) for ten minutes. [One machine](#one-machine) sustains 20,000 a second on a twentieth
+A rate is *sustained* if it meets [every condition](../docs/performance.md) for ten minutes. [One machine](#one-machine) sustains 20,000 a second on a twentieth
 of Meridian's data. **At full size no rate is shown to be sustained, and 30,000 a second is not met.** The search and the sharing of work have changed since that
-was measured, and have run only on [less data](#from-8-to-32-nodes). [Sizing](../docs/sizing.md) turns these figures into machines.
+was measured, and have run only on [less data](#from-8-to-32-nodes). [Sizing](../docs/install.md#choose-the-machines) turns these figures into machines.
 
 ## Full size
 
@@ -86,7 +86,7 @@ and the later code has [met these faults](#faults-at-30000-a-second) only on les
 | A member of the log, restarted under load | 25 to 41 s |
 | A graph node, restarted under load | 28 and 38 s |
 | All nodes killed and started together | 32 and 35 s |
-| The same with no [stored mule filter](../docs/mules.md#files) | 2 minutes, and slower for 4 more, with 0.1.0 |
+| The same with no stored mule filter | 2 minutes, and slower for 4 more, with 0.1.0 |
 | A graph node with an empty disk, under load for its first 90 s, at `31a7429` | 8.5 minutes |
 
 Most of a start goes to [warming up](warm-up.md).

@@ -93,7 +93,7 @@ First cluster, `c3805c9` with the settings that we kept. A calm second timed out
 | The leader starved | 13,000 | The first two |
 | The leader restarted | as in a calm | None |
 
-![Latency through the faults](../docs/img/nine-faults.svg)
+![Latency through the faults](img/nine-faults.svg)
 
 ## Two faults that the machines found for us
 

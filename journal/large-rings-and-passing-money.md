@@ -5,7 +5,7 @@
 Six decoy payments made any ring weak, and so did a rest of over an hour in a hub. `bench --evasive` showed it: 0 and 2 percent of those rings were stopped.
 Money that was split or merged formed no ring or chain, and raised nothing.
 
-An offline study had chosen two rules, which [strength](../docs/strength.md) and [pass-through](../docs/pass-through.md) now define. We took both as they were.
+An offline study had chosen two rules, which [strength](../docs/checks.md#strong-and-weak-findings) and [pass-through](../docs/checks.md#money-that-passes-through) now define. We took both as they were.
 What was left to decide was how to search for them exactly, within 5 percent more processor time.
 
 ## Large rings: one walk or two
@@ -44,7 +44,7 @@ So they check that its evidence proves it, and `bench --approvals` does not look
 
 ## What they stop
 
-[Performance](../docs/performance.md#who-is-stopped) has the shares on a running cluster and a new seed. They lie within a few points of the study's.
+[Performance](figures-of-the-manual.md#who-is-stopped) has the shares on a running cluster and a new seed. They lie within a few points of the study's.
 Before, with seed 51873 at scale 0.05, rings with large decoys were stopped in 0 percent, those resting in a hub in 2, and those among the busiest people in 39. Innocent stops were 0.073 percent then, and 0.070 now, on another seed and scale.
 
 The rings that still pass mostly end under 500, as about a fifth of the planted ones do.

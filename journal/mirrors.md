@@ -4,7 +4,7 @@
 
 Twice the graph nodes should carry at least 1.5 times the rate on the same data. We first hoped that no new code was needed: cached lists have evened out the hubs, and with 22 groups each node has half the data.
 [The model](starved-machines.md#a-model) said no. A node then has 21 busy links for 10, and a transfer needs 4.9 messages for 3.5. At 90,000 a second, 66 nodes timed out 2.4 and 15 times as much as 33 at 60,000.
-[The manual](../docs/sizing.md#more-rate-on-the-same-data) has the figures. The model knows nothing of what smaller shards gain in caches.
+[A later entry](figures-of-the-manual.md#more-rate-on-the-same-data) has the figures. The model knows nothing of what smaller shards gain in caches.
 
 The feed is a second limit. Each node gets 107 bytes a transfer. At 75,000 a second, with two followers starved, the other two already sent 110 to 160 MB a second, of about 200 that they can.
 

@@ -11,7 +11,7 @@ millions of edges, and flags change under load.
 ## What was chosen
 
 One search confirms every step by name. A filter in each node's memory only prunes it, so a stale entry costs time and
-never a verdict. The figures below come from `MuleBenchmark` (see docs/mules.md), on a machine so loaded that only the counts
+never a verdict. The figures below come from `MuleBenchmark`, on a machine so loaded that only the counts
 of questions and rounds should be trusted closely.
 
 The first plan sent the filter's changes through the log, with a watermark of their own. It was not built. Every node already

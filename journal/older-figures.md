@@ -81,12 +81,12 @@ p99 rose to between 1.0 and 2.7 s, and each exporter fell to about 20,000 decisi
 
 ## The mule check
 
-These are from before `842b30a7`, under what is now the `strict` policy. [The manual](../docs/mules.md#cost) has the command.
+These are from before `842b30a7`, under what is now the `strict` policy. [A later entry](figures-of-the-manual.md#the-mule-check) has the command.
 
 `MuleBenchmark` runs the check in one thread on RocksDB and runs of edges, with no network. Each tick brings 150 transfers and allows one
 round of questions. The data is `meridian` at scale 0.01, plus a hub with 2 million payers and an identifier with 100,000 holders.
 
-Its checks have no head start, and its flags are saved with no [reading ahead](../docs/mules.md#a-new-flag). Each row is the mean of about 90,000 checks. Bytes are those allocated on both sides of each question, with its encoding. A check with no
+Its checks have no head start, and its flags are saved with no [reading ahead](../docs/searches.md#mules). Each row is the mean of about 90,000 checks. Bytes are those allocated on both sides of each question, with its encoding. A check with no
 question counts as one round. `high_risk_flow` reads the row of 1% of payees besides.
 
 | While | Found | Questions | RocksDB reads | Rounds: mean / p99 / max | Bytes |
@@ -105,7 +105,7 @@ Testing a hub of 200,000 payers against the sketches of over 400 flagged hubs to
 
 ## Searches
 
-[The manual](../docs/search.md#figures) has the commands.
+[A later entry](figures-of-the-manual.md#the-searches) has the commands.
 
 `SearchBenchmark` runs all checks in one thread, as one node sees `meridian` at 60,000 a second: it follows every live transfer and judges one in eight. The data is
 synthetic, and an eighth of its live transfers close a ring. Times come from a model of a network, which is slower than the machines that we measured, and serve only to compare designs.
@@ -172,7 +172,7 @@ Run again on 0.2.0, at the lowest priority of an overloaded machine, the facts t
 
 ## Three sites, on quieter hosts
 
-[The full-size cluster that sustained 60,000](sixty-thousand.md#the-fifth-question) got 30,000 a second, with round trips of 7 ms between its three sites and an [archive](../docs/archive.md) running. A site with two seats, but not the leader, was cut off for 45 s. Nothing was refused, and the slowest alert took 2.0 s.
+[The full-size cluster that sustained 60,000](sixty-thousand.md#the-fifth-question) got 30,000 a second, with round trips of 7 ms between its three sites and an [archive](../docs/backup.md) running. A site with two seats, but not the leader, was cut off for 45 s. Nothing was refused, and the slowest alert took 2.0 s.
 
 | When | Seconds | The mean second's p50; p99 ms | Timeouts |
 | --- | ---: | --- | ---: |

@@ -22,7 +22,7 @@ Only the last was built. The other figures are arithmetic.
 
 ## The design
 
-[The manual](../docs/storage.md#the-heaps-account) has the sizes and the order. What cannot give way is bounded so that it fits: the table, two filters and one lease at each level of hard searches.
+[A later entry](figures-of-the-manual.md#the-heaps-account) has the sizes and the order. What cannot give way is bounded so that it fits: the table, two filters and one lease at each level of hard searches.
 
 Three rules bound the filters. There are at most two. The older follows no events once the newer is complete, as it then serves only earlier positions.
 And when hubs gain payers faster than a filter is built, the outgrown one goes as soon as the room is used up, and checks wait.

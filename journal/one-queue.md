@@ -12,7 +12,7 @@ We read [rationing](rationing.md) for the causes, and found three:
 
 ## The design
 
-[The manual](../docs/overload.md) has the rules. The loser is `25ff440b`, and the winner came with `8ceb96e4`.
+[The manual](../docs/guarantees.md#overload) has the rules. The loser is `25ff440b`, and the winner came with `8ceb96e4`.
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |

@@ -8,7 +8,7 @@ messages, the log's feed and the reads of shards. The only rule was that there b
 
 ## The choice
 
-There are now [eight groups](../docs/architecture.md#packages) in one order, which a test holds. Four imports ran against that order:
+There are now [eight groups](../docs/architecture.md#packages-and-threads) in one order, which a test holds. Four imports ran against that order:
 
 | Import | Cure |
 | --- | --- |

@@ -217,7 +217,7 @@ components would be joined by the very first such transfer. None of these was bu
 
 What I changed is the behaviour at the memory bound. The first version went on by plain depth-first search, which would list
 a hub again for every trail that reaches it. Now it keeps dominance at busy accounts and forgets only quiet ones. The limit
-is stated in docs/search.md, with the one remedy that was measured to work: a window of a day brought all 300 under 1 s.
+is stated in docs/known-issues.md, with the one remedy that was measured to work: a window of a day brought all 300 under 1 s.
 
 Later I did measure three ideas, as switches that were never committed: 100 checks on seed 31, with 150 million transfers in each copy.
 

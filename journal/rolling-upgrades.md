@@ -25,4 +25,4 @@ Its first form upgraded nodes until a new one led, and took those back. That cam
 
 **What it found** was a fault in the tests' own `LocalCluster`, which at its end waited for each command's pid, though the command had long ended. Pids had wrapped meanwhile, so it waited for a stranger.
 
-**What is not shown.** The test's two releases decide alike. That a real next release keeps to the old rules until `--finish` is a rule for its authors, in `docs/formats.md`, and no test holds it.
+**What is not shown.** The test's two releases decide alike. That a real next release keeps to the old rules until `--finish` is a rule for its authors, in `docs/developing.md`, and no test holds it.

@@ -83,7 +83,7 @@ refused come back a second later.
 
 ## The picture of those faults
 
-![Latency through the faults](../docs/img/rebuilt-path-faults.svg)
+![Latency through the faults](img/rebuilt-path-faults.svg)
 
 ## Beside the skeleton
 

@@ -4,7 +4,7 @@
 
 The promises are about rare orders of events: a node dies between two writes while a shard moves and a leader changes. Real
 processes reach few such orders in an hour and cannot repeat one. So the core touches the world only through `Machine`, and
-the simulator runs five to nine real `Node`s on a fake one. `docs/testing.md` says how to use it.
+the simulator runs five to nine real `Node`s on a fake one. `docs/developing.md` says how to use it.
 
 ## Choices
 

@@ -118,7 +118,7 @@ Those nodes took 5 to 20% more processor in each loop, while clients gave them a
 
 Does full size now load in ten minutes, sustain 60,000 a second for ten more, and lose a site? The same machines answer that, on a new seed.
 
-**It loaded in 600 s and sustained 60,000 a second.** [The manual](../docs/performance.md#full-size) has the figures. Neither build is a commit of this history, since each merged work that had not landed yet.
+**It loaded in 600 s and sustained 60,000 a second.** [A later entry](figures-of-the-manual.md#full-size) has the figures. Neither build is a commit of this history, since each merged work that had not landed yet.
 
 | Runs, in order | Build |
 | --- | --- |

@@ -68,7 +68,7 @@ from 1,287 to 1,296 MiB. One run showed 83 bytes a transfer where 65 had been, a
 | --- | --- | --- | --- |
 | 4,000 a second, mixed flags | 646 | 616, all but 3 in two seconds | 0 |
 | 3,000 a second, a rehearsal | 414 | 4 | 0 |
-| 3,000 a second, [the hour](../docs/testing.md#an-hour-under-faults) | 2,941 | 2,201 | 0 |
+| 3,000 a second, [the hour](figures-of-the-manual.md#an-hour-under-faults) | 2,941 | 2,201 | 0 |
 
 In the hour, the pause that ends a marking had a median of 4 ms and a worst of 46, and no pause was over 48 ms. Resident memory was level from
 minute 14, but for one step of about 60 MB.

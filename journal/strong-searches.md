@@ -65,7 +65,7 @@ The same benchmark, three times under each policy. Cells are mean / p99 / p99.9.
 
 Checks with no ring seem to gain rounds. But the benchmark counts the longest run of answers in either search, and such a check never waits for the strong one. Its time is the same.
 
-[On five nodes](../docs/performance.md#who-is-stopped) the checks took 43 µs more for each transfer, which is a fifth. The writers took 5 µs less (60, 64, 63 against 52, 57, 63), since a weak alert has no
+[On five nodes](figures-of-the-manual.md#who-is-stopped) the checks took 43 µs more for each transfer, which is a fifth. The writers took 5 µs less (60, 64, 63 against 52, 57, 63), since a weak alert has no
 case. All in all that was 4.22 cores against 4.02, with turns that overlap. The compiler still took 0.26 of a core in the first `strict` turn, so the true cost is probably a little over those 5 percent.
 Packets stayed at 0.75 a transfer. The policy saves analysts, not machines.
 

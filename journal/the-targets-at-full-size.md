@@ -10,7 +10,7 @@ Five rows of the targets have never been measured at full size. Each depends on 
 4. How long does an empty disk take under load?
 5. Do 33 graph nodes carry half as much again as 16? A quarter of the data fits both.
 
-[The manual](../docs/performance.md#full-size) has the answers. This entry has the builds, the worse runs, and what we got wrong. No checked answer was wrong in any run that reached its checks.
+[A later entry](figures-of-the-manual.md#full-size) has the answers. This entry has the builds, the worse runs, and what we got wrong. No checked answer was wrong in any run that reached its checks.
 
 | Runs, in order | Build |
 | --- | --- |

@@ -61,7 +61,7 @@ By the profile, all of this is worth a tenth of HTTP and a seventh of the front 
 | One new account; 10,000 | 42; 273 | 31; 269 |
 | 200 changes of one flag by eight senders | 1,810 | 1,810 |
 
-A plain client costs the [HTTP layer](../docs/api.md#speed-of-the-http-layer) about 12 µs more than one on HTTP/2. The worst gap in processor time was pacs.008, which is nearly halved.
+A plain client costs the [HTTP layer](figures-of-the-manual.md#the-http-layer) about 12 µs more than one on HTTP/2. The worst gap in processor time was pacs.008, which is nearly halved.
 The worst in waiting is a UETR, which is looked up in capitals before it is saved, since JSON may have stored it so. That round stays.
 
 **Why changes had become slower.** For one row it was the second barrier. For 10,000 it is the checks of names, the read of each row's history, and the same barrier, which is little there.
@@ -70,7 +70,7 @@ That script's accounts are no IBANs, so the short cut misses them: their checks 
 ## All ways at one rate
 
 Sending one request at a time hid the costs, since its random accounts had nothing to check. `bench/ways_in.py` now sends the workload's own traffic by each way in turns, at 2,000 a second, beside our own client, and reads the nodes' processor time.
-[The figures](../docs/performance.md) show that a plain HTTP/1.1 client loses nothing that we can measure at that rate, and that a connection for each request costs a quarter more.
+[The figures](figures-of-the-manual.md#the-ways-in) show that a plain HTTP/1.1 client loses nothing that we can measure at that rate, and that a connection for each request costs a quarter more.
 
 **The worst gap was a large pacs.008 with UETRs.** On six crowded cores 10,000 took 13 and 24 s, against 5.8 and 8.5 with a `TxId` alone. The profile had the look-ups at 2% of the node, so the time was waiting.
 The pacer steers a large request by the latency of its lines, to a fifth above the cluster's base. The look-up adds a round to each line, whatever the load. The pacer took that for a queue, and cut its limit.

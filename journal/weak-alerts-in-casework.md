@@ -25,7 +25,7 @@ An index from each account to the alerts that name it would be about five more r
 and searches the last 1,000 alerts for each shard for others, such as a ring that only passes through the account. It says how far it looked. At full rate that search covers under a minute, which is the price.
 
 The other price is time. Searching 60,000 alerts is most of the 104 ms that the call takes for an account with no alert at all, and a hub with 100,000 takes 170 ms
-([the method](../docs/console.md#speed)). The card fills itself after the page is drawn, so a walk does not wait for it. What the search costs decisions under load was not measured.
+([the method](figures-of-the-manual.md#the-console)). The card fills itself after the page is drawn, so a walk does not wait for it. What the search costs decisions under load was not measured.
 
 ## Opening a case
 

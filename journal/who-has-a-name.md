@@ -46,7 +46,7 @@ Two requests that race for one id can both claim, as the id and the name are rul
 ## A slash before a number
 
 It was dropped only before a digit, so `BIC:/U849800` passed the flag on `BIC:U849800`. Dropping every one would make `shop:/a` and `shop:a` one, in stored data too, and no upgrade could part them again.
-So it also goes after a BIC or a bank's digits, and the [doubtful rest](../docs/names.md#a-slash-before-a-number) is refused.
+So it also goes after a BIC or a bank's digits, and the [doubtful rest](../docs/names.md#when-two-names-are-one) is refused.
 
 ## A number that was stored without its bank
 

@@ -17,7 +17,7 @@ through accounts whose activity was not gathered, and those would look strong.
 
 ## The run
 
-The method and the main figures are in [Performance](../docs/performance.md#who-is-stopped). The nodes ran `93675f73`, with the policy set through the API.
+The method and the main figures are in [Performance](figures-of-the-manual.md#who-is-stopped). The nodes ran `93675f73`, with the policy set through the API.
 For the runs after the ten million they were restarted with "check: weigh a found ring or chain in one round" added.
 
 Two starts were abandoned, and their figures never printed. At 10,000 a second the shared machine refused requests for a minute on end. Then we found that heaps of 4 GiB left too little room for the edges to come.

@@ -1,4 +1,4 @@
-"""Checks Ringwatch's promises from outside, under faults. See docs/promise-check.md."""
+"""Checks Ringwatch's promises from outside, under faults. See README.md beside this file."""
 
 import argparse
 import asyncio

@@ -6,7 +6,7 @@ After 60,000 payments to mules, an innocent check asked 10.8 questions instead o
 **Cause.** Each transfer of a mule took entries. A full filter gave up all links beyond the neighbours, so every check listed its payee's. Later it made every mule a hub, and each check went through all their sketches.
 Forgotten transfers never counted as stale.
 
-**Fix.** A full filter goes on with [marks in Bloom filters](../../../docs/mules.md#a-full-filter), and only a check that meets one asks more. A neighbour's shard confirms a mark, by a probe for transfers with any mule.
+**Fix.** A full filter goes on with [marks in Bloom filters](../../../docs/searches.md#mules), and only a check that meets one asks more. A neighbour's shard confirms a mark, by a probe for transfers with any mule.
 A node of 0.2.0 would answer that probe with "none", so transfers are marked only from format 5 on. A filter is built anew when half of its transfers are forgotten, and when it has needless hubs from before the upgrade.
 
 | On five real nodes, before and after the payments | Without the fix, by the tester | With it |

@@ -29,4 +29,4 @@ So it must read all of one side, and nothing bounds n. More cores or nodes divid
 Bounded work for each transfer would answer n such questions in time of the order n². The online matrix-vector conjecture (Henzinger, Krinninger, Nanongkai and Saranurak, STOC 2015) says that this takes nearly n³,
 even after polynomial preparation. This half rests on that conjecture, and is no proof.
 
-What is left is to search less: a [`ring_window`](../../../docs/search.md#limits), which is the operator's choice because it changes the answers.
+What is left is to search less: a [`ring_window`](../../../docs/rules.md#what-is-looked-for), which is the operator's choice because it changes the answers.

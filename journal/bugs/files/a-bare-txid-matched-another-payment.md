@@ -7,7 +7,7 @@ After an upgrade from `842b30a7`, a rejection also matched an old payment with a
 
 **Cause.** A match needed only that nothing differed, and such transfers keep no message's id that could. Format 3's digest of the end-to-end id was not compared, though it is the same digest as today's.
 
-**Fix.** A match by `TxId` needs [something that bears it out](../../../docs/after-the-decision.md#which-payment-a-message-is-about). The old digest is compared.
+**Fix.** A match by `TxId` needs [something that bears it out](../../../docs/after-the-decision.md#outcomes). The old digest is compared.
 
 | Other design | Why not |
 | --- | --- |

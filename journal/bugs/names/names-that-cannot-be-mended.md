@@ -36,7 +36,7 @@ The first must get its row, as every resend whose fields agree. A 409 would repo
 
 `AAAAINBB:SB4709748453205` and `BBBBINBB:SB4709748453205` were both stored as the bare number, in the log, the facts and backups alike.
 
-**Fix, for all that this release stores.** The look-up of [former names](../../../docs/older-data.md#local-numbers-that-were-taken-for-ibans) also joined such an id to a bare number that came after the upgrade, or in a restored cluster that never ran an earlier release.
+**Fix, for all that this release stores.** The look-up of [former names](../../../docs/earlier-releases.md#data-from-before-020) also joined such an id to a bare number that came after the upgrade, or in a restored cluster that never ran an earlier release.
 The ledger now keeps the last position that an earlier release saved (`OldNamesEnd`), backups carry it, and the bare number is looked up as of there.
 Once a retention has forgotten anything on an upgraded cluster, the look-up is as before: the account's newer transfers may be all that is left of it.
 

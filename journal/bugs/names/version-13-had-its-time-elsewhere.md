@@ -24,6 +24,6 @@ a message that was made before a payment was accepted most likely held another.
 On five real nodes the tester's script passes, and messages that `fd837d6` had saved got their rows after the upgrade, over HTTP and from `submit`.
 
 **Cost.** One more optional field in JSON, which `submit` needs. Nothing stored or sent between nodes changes. Such a payment is parsed a third time, which was not measured.
-Old transfers keep their wrong times and their rows. A resend gets 400 if its `AccptncDtTm` is no valid time, and [409 in some cases](../../../docs/older-data.md#resends-of-pacs008).
+Old transfers keep their wrong times and their rows. A resend gets 400 if its `AccptncDtTm` is no valid time, and [409 in some cases](../../../docs/earlier-releases.md#data-from-before-020).
 So does that of a payment which a build between `fd837d6` and this fix saved with a key.
 [As for any transfer with no key](a-mark-for-no-resend.md#a-first-transfer-with-no-key), an equal payment with its id that fits those times, in another message, cannot be told from its resend.

@@ -7,7 +7,7 @@
 | With three graph nodes of which one was dead, the log was never trimmed | Only graph nodes could take a copy, and trimming needs three disks |
 | Two of five nodes died, and the rebuild filled the disks of the other three | Neither the leader nor the fetch looked at the room |
 
-**Fix.** Each node says whether it [has room for more](../../../docs/storage.md#room-for-copies), and stops fetching when it has not. The leader gives shards only to those that have,
+**Fix.** Each node says whether it has room for more, and stops fetching when it has not. The leader gives shards only to those that have,
 calls off a copy that ran out of room, and lends to log-only nodes what no graph node can take. A log-only node keeps none of the checks' state, so it has no handler for any
 question but those for a shard's pages, and no check asks it.
 

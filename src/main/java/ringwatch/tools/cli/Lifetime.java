@@ -18,7 +18,7 @@ import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.tools.command.NodeReport;
 
-/** Says how long a cluster lasts until it is full. The sizes are those of {@code docs/sizing.md}. */
+/** Says how long a cluster lasts until it is full. The sizes are those of {@code docs/install.md}. */
 final class Lifetime {
     private static final double DISK_BYTES_PER_COPY = 205;
     private static final double USABLE_DISK = 0.8;

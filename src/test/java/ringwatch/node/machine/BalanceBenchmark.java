@@ -17,7 +17,7 @@ import ringwatch.pipeline.check.Timeline;
 
 /**
  * Counts timeouts, packets and busy cores of many small machines on busy hosts, in modelled time. Only its ratios count.
- * docs/sizing.md gives the command.
+ * journal/figures-of-the-manual.md gives the command.
  */
 public final class BalanceBenchmark {
     /** Cores that the hosts took from 23 machines in one run. */

@@ -39,7 +39,7 @@ import ringwatch.tools.generate.Part;
 
 /**
  * Measures all checks in one thread and in {@link ModelledTime}, as one node of many sees {@code meridian}: it follows every live
- * transfer, and judges its share of them. CPU time covers the searches, the stores and the codecs. docs/search.md gives the command
+ * transfer, and judges its share of them. CPU time covers the searches, the stores and the codecs. journal/figures-of-the-manual.md gives the command
  * and the properties.
  */
 public final class SearchBenchmark {
