@@ -19,7 +19,8 @@ class ManualTest {
     private static final JsonNode API =
             JsonMapper.shared().readTree(Path.of("src/main/resources/ringwatch/serve/api/openapi.json"));
 
-    private static final List<String> OPTIONS_OF_OTHER_PROGRAMS = List.of("--cacert", "--data-binary", "--system", "--now");
+    private static final List<String> OPTIONS_OF_OTHER_PROGRAMS =
+            List.of("--cacert", "--data-binary", "--system", "--now");
 
     @Test
     void itListsExactlyTheCommands() throws IOException {
@@ -33,17 +34,23 @@ class ManualTest {
 
     @Test
     void itListsExactlyTheRules() throws IOException {
-        var listed = found("(?m)^\\| (`.*?`) \\|", page("rules.md")).stream().flatMap(cell -> found("`(.*?)`", cell).stream());
+        var listed = found("(?m)^\\| (`.*?`) \\|", page("rules.md")).stream()
+                .flatMap(cell -> found("`(.*?)`", cell).stream());
         var body = API.at("/paths/~1v1~1rules/post/requestBody/content/application~1json/schema");
 
-        assertThat(listed).containsExactlyInAnyOrderElementsOf(fieldsOf(body).filter(field -> !List.of("seen", "metadata").contains(field)).toList());
+        assertThat(listed)
+                .containsExactlyInAnyOrderElementsOf(fieldsOf(body)
+                        .filter(field -> !List.of("seen", "metadata").contains(field))
+                        .toList());
     }
 
     @Test
     void eachOptionThatItNamesExists() throws IOException {
         var known = Stream.concat(optionsOf(Main.commandLine()), OPTIONS_OF_OTHER_PROGRAMS.stream());
 
-        assertThat(found("(?<![\\w-])(--[a-z][a-z-]*)", wholeManual())).isNotEmpty().isSubsetOf(known.toList());
+        assertThat(found("(?<![\\w-])(--[a-z][a-z-]*)", wholeManual()))
+                .isNotEmpty()
+                .isSubsetOf(known.toList());
     }
 
     @Test
@@ -52,8 +59,10 @@ class ManualTest {
 
         assertThat(found("((?:(?:GET|POST|PUT|DELETE) )?/v1/[\\w{}:/-]+)", wholeManual()))
                 .isNotEmpty()
-                .allMatch(call -> paths.propertyStream().anyMatch(path -> path.getValue().propertyNames().stream()
-                        .anyMatch(method -> call.matches("((?i)" + method + " )?" + path.getKey().replaceAll("\\{\\w+}", "[^/]+")))));
+                .allMatch(call -> paths.propertyStream()
+                        .anyMatch(path -> path.getValue().propertyNames().stream()
+                                .anyMatch(method -> call.matches(
+                                        "((?i)" + method + " )?" + path.getKey().replaceAll("\\{\\w+}", "[^/]+")))));
     }
 
     private static Stream<String> fieldsOf(JsonNode schema) {
@@ -86,6 +95,10 @@ class ManualTest {
     }
 
     private static List<String> found(String regex, String text) {
-        return Pattern.compile(regex).matcher(text).results().map(match -> match.group(1)).toList();
+        return Pattern.compile(regex)
+                .matcher(text)
+                .results()
+                .map(match -> match.group(1))
+                .toList();
     }
 }

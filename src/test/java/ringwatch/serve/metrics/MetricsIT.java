@@ -67,7 +67,9 @@ class MetricsIT {
             var names = Pattern.compile("ringwatch_\\w+")
                     .matcher(Files.readString(Path.of("examples/alert-rules.yml")) + queries);
             var scraped = node.get("/metrics").join().text();
-            assertThat(Pattern.compile("ringwatch_\\w+").matcher(Files.readString(Path.of("docs/monitoring.md"))).results())
+            assertThat(Pattern.compile("ringwatch_\\w+")
+                            .matcher(Files.readString(Path.of("docs/monitoring.md")))
+                            .results())
                     .as("the manual's metrics")
                     .isNotEmpty()
                     .allSatisfy(name -> assertThat(scraped).contains("# HELP " + name.group() + " "));
