@@ -2,6 +2,7 @@
   <!-- Standard output is for results. Commands log only warnings; nodes set the level to INFO. -->
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <filter class="ringwatch.tools.warmup.OffTheRecord"/>
     <encoder><pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level [%thread] %logger{0}: %msg%n</pattern></encoder>
   </appender>
   <logger name="ringwatch" level="${ringwatch.log.level:-WARN}"/>

@@ -104,7 +104,12 @@ public final class Node implements Service {
     public void tellProgress(long everyNanos, Consumer<Progress> listener) {
         parts.front.every(everyNanos, () -> {
             var owed = parts.ledger.owed();
-            listener.accept(new Progress(parts.ledger.index(), owed.liveTransfers(), owed.timeoutsSeen()));
+            listener.accept(new Progress(
+                    parts.ledger.index(),
+                    parts.ledger.lastPosition(),
+                    owed.liveTransfers(),
+                    owed.timeoutsSeen(),
+                    parts.checkpointer.isSettling()));
         });
     }
 

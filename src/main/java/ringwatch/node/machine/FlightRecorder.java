@@ -57,7 +57,7 @@ final class FlightRecorder {
     private final Supplier<NodeStatus> status;
     private final List<Column> columns;
     private final FlightRecord flight = new FlightRecord();
-    private volatile Progress progress = new Progress(0, 0, 0);
+    private volatile Progress progress = new Progress(0, 0, 0, 0, false);
     private Progress noted = progress;
     private KernelCounts.CoreTime cores = KernelCounts.coreTime();
     private boolean wasReady;

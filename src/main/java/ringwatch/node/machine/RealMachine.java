@@ -207,6 +207,13 @@ public final class RealMachine implements Machine, AutoCloseable {
         return Heap.isNearlyFull();
     }
 
+    /** Those whose names begin so. */
+    public List<? extends Loop> loopsNamed(String start) {
+        return loops.stream()
+                .filter(loop -> loop.name().startsWith(start) || loop.name().startsWith(threadPrefix + start))
+                .toList();
+    }
+
     /** Those that it has made so far. */
     List<QueuedLoop> loops() {
         return List.copyOf(loops);

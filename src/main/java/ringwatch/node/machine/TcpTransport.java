@@ -58,7 +58,7 @@ import ringwatch.node.machine.Turns.Haste;
  * Either node may make a connection, but on the lines for small frames both settle on the one that the lower id made, so that
  * TCP's acknowledgements ride on answers instead of doubling the packets.
  */
-final class TcpTransport implements Transport, AutoCloseable {
+public final class TcpTransport implements Transport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
     private static final Codec<EarlierHello> EARLIER_HELLO = Codec.of(EarlierHello.class);
     private static final Codec<Hello> HELLO = Codec.of(Hello.class);
@@ -155,11 +155,16 @@ final class TcpTransport implements Transport, AutoCloseable {
     private final SentCounts counts = new SentCounts(frame -> receiver.kindOf(frame));
 
     TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials) {
+        this(cluster, self, credentials, "");
+    }
+
+    public TcpTransport(UUID cluster, Member self, Optional<Credentials> credentials, String threadPrefix) {
         this.cluster = cluster.toString();
         this.self = self;
         this.tls = credentials.map(MutualTls::of);
         for (var line : Line.values()) {
-            threads.add(new MultiThreadIoEventLoopGroup(1, threadNamed(line.threadName), EpollIoHandler.newFactory()));
+            threads.add(new MultiThreadIoEventLoopGroup(
+                    1, threadNamed(threadPrefix + line.threadName), EpollIoHandler.newFactory()));
             tickers.put(line, new Ticker(threads.getLast().next()));
         }
         // A connection moves to its line's thread after the hello, so the handshake holds up no question.

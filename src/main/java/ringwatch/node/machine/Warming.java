@@ -1,5 +1,6 @@
 package ringwatch.node.machine;
 
+import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
 import ringwatch.node.Progress;
 
@@ -7,12 +8,17 @@ import ringwatch.node.Progress;
 public final class Warming {
     private static final long QUIET_NANOS = Nanos.seconds(1);
 
+    /** Longer than the gap between two files of an import. */
+    private static final long IDLE_NANOS = Nanos.seconds(3);
+
     private volatile boolean isWarm;
     private volatile long quietFromNanos;
-    private long transfers = -1;
+    private volatile long idleFromNanos;
+    private @Nullable Progress last;
 
     public Warming(long nowNanos) {
         quietFromNanos = nowNanos;
+        idleFromNanos = nowNanos;
     }
 
     /** The node need not wait for its warm-up any longer. */
@@ -24,15 +30,23 @@ public final class Warming {
         return isWarm;
     }
 
-    /** Whether no live transfer has come lately, to any node. */
-    public boolean isQuiet(long nowNanos) {
-        return nowNanos - quietFromNanos >= 0;
+    /** Whether a live transfer has come lately, to any node. */
+    public boolean hasTransfers(long nowNanos) {
+        return nowNanos - quietFromNanos < 0;
+    }
+
+    /** Whether nothing at all has been saved lately, and no import has left work to do. */
+    public boolean isIdle(long nowNanos) {
+        return nowNanos - idleFromNanos >= 0;
     }
 
     public synchronized void onProgress(Progress progress, long nowNanos) {
-        if (transfers >= 0 && progress.transfers() != transfers) {
+        if (last != null && progress.transfers() != last.transfers()) {
             quietFromNanos = nowNanos + QUIET_NANOS;
         }
-        transfers = progress.transfers();
+        if (progress.isSettling() || (last != null && progress.events() != last.events())) {
+            idleFromNanos = nowNanos + IDLE_NANOS;
+        }
+        last = progress;
     }
 }

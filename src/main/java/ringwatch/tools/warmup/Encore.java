@@ -8,32 +8,44 @@ import ringwatch.node.machine.Warming;
  * and drops the work on methods that are no longer called. No start should wait so long. See journal/warm-up.md.
  */
 final class Encore {
-    /** Before each round. That leaves half of four cores to an import, or to the first real transfers. */
+    /** Before each round. That leaves half of four cores to whatever comes first. */
     static final long REST_NANOS = Nanos.millis(20);
+
+    enum Cue {
+        PLAY,
+        /** An import needs the cores and the memory. */
+        WAIT,
+        END
+    }
 
     private static final long LONGEST_NANOS = Nanos.seconds(90);
 
     private final Warming warming;
-    private final boolean isWanted;
     private final Runnable beforeReady;
-    private long endNanos;
+    private long leftNanos;
+    private Cue cue = Cue.WAIT;
+    private long cueNanos;
 
     /** The task is the last that must be done before real transfers come. */
     Encore(Warming warming, boolean isWanted, Runnable beforeReady) {
         this.warming = warming;
-        this.isWanted = isWanted;
         this.beforeReady = beforeReady;
+        this.leftNanos = isWanted ? LONGEST_NANOS : 0;
     }
 
-    /** Asked once the rehearsal has had enough, until it says no. The first yes lets the node be ready. */
-    boolean goesOn(long nowNanos) {
-        if (!isWanted || !warming.isQuiet(nowNanos)) {
-            return false;
-        } else if (!warming.isWarm()) {
-            endNanos = nowNanos + LONGEST_NANOS;
+    /** Asked once the rehearsal has had enough, until the end. The first cue to play lets the node be ready. */
+    Cue cue(long nowNanos) {
+        leftNanos -= cue == Cue.PLAY ? nowNanos - cueNanos : 0;
+        cueNanos = nowNanos;
+        if (cue == Cue.END || leftNanos <= 0 || warming.hasTransfers(nowNanos)) {
+            cue = Cue.END;
+        } else if (warming.isIdle(nowNanos)) {
+            cue = Cue.PLAY;
             letBeReady();
+        } else {
+            cue = Cue.WAIT;
         }
-        return nowNanos - endNanos < 0;
+        return cue;
     }
 
     /** Does nothing a second time. */
