@@ -24,10 +24,19 @@ final class Mules {
     }
 
     void onFlagged(Account account) {
-        everFlagged.add(account);
+        stale |= everFlagged.add(account);
     }
 
-    void onEvent() {
+    void onLeg(Leg leg) {
+        if (everFlagged.contains(leg.payer)) {
+            putBeside(leg.payer, leg.payee);
+        }
+        if (everFlagged.contains(leg.payee)) {
+            putBeside(leg.payee, leg.payer);
+        }
+    }
+
+    void onLinksChanged() {
         stale = true;
     }
 
@@ -94,13 +103,14 @@ final class Mules {
     private synchronized void refresh() {
         if (stale) {
             for (var mule : everFlagged) {
-                everNeighbours(mule)
-                        .forEach(other -> everBeside
-                                .computeIfAbsent(other, _ -> new HashSet<>())
-                                .add(mule));
+                everNeighbours(mule).forEach(other -> putBeside(mule, other));
             }
             stale = false;
         }
+    }
+
+    private void putBeside(Account mule, Account other) {
+        everBeside.computeIfAbsent(other, _ -> new HashSet<>()).add(mule);
     }
 
     private Stream<Account> everNeighbours(Account account) {

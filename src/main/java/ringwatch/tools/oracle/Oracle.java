@@ -66,11 +66,10 @@ public final class Oracle {
         Invariant.check(position > lastPosition, "positions rise", position);
         lastPosition = position;
         policy = policy.after(saved);
-        mules.onEvent();
         switch (saved.event()) {
             case Event.Payment payment -> add(position, payment);
             case Event.Account row -> add(position, row);
-            case Event.Identifier identifier -> customers.add(position, identifier);
+            case Event.Identifier identifier -> add(position, identifier);
             case Event.Flagged flagged -> add(position, flagged);
             case Event.Acted(var action) -> add(position, action);
             case Event.OutcomeTold(var outcome) ->
@@ -346,7 +345,13 @@ public final class Oracle {
         if (transfer.isLeg()) {
             payer.paid.add(leg);
             payee.received.add(leg);
+            mules.onLeg(leg);
         }
+    }
+
+    private void add(long position, Event.Identifier identifier) {
+        customers.add(position, identifier);
+        mules.onLinksChanged();
     }
 
     private void add(long position, Event.Account row) {
@@ -354,6 +359,7 @@ public final class Oracle {
         account.row.set(position, row);
         if (row.customer() != null) {
             customers.addOwner(row.customer(), account);
+            mules.onLinksChanged();
         }
     }
 
