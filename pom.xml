@@ -14,6 +14,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <work.folder>${project.basedir}/target</work.folder>
     <tests.at.once>1</tests.at.once>
+    <tests.flags>-Xmx6g</tests.flags>
     <clusters.at.once>1</clusters.at.once>
     <part>all</part>
     <kafka.version>4.4.0</kafka.version>
@@ -113,7 +114,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId><version>3.6.1</version>
         <!-- Each order starts the long classes early, so that no fork is left working alone at the end. -->
-        <configuration><argLine>${jvm.flags} -Xmx6g -Dfork=${surefire.forkNumber}</argLine><forkCount>${tests.at.once}</forkCount><runOrder>reversealphabetical</runOrder><tempDir>surefire-${part}</tempDir></configuration>
+        <configuration><argLine>${jvm.flags} ${tests.flags} -Dfork=${surefire.forkNumber}</argLine><forkCount>${tests.at.once}</forkCount><runOrder>reversealphabetical</runOrder><tempDir>surefire-${part}</tempDir></configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId><version>3.6.1</version>

@@ -8,19 +8,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.tools.command.NodeReport;
 
 /** A bad sector gives no wrong bytes: the read fails. {@code bad_sectors.c} stages that below Java and RocksDB. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BadSectorsIT {
     private static final int NODE = 2;
     private static final int STICKY = 01644;
+    private static final int READS_AT_ONCE = 64;
 
     @TempDir
     static Path scratch;
@@ -47,6 +54,8 @@ class BadSectorsIT {
         cluster.close();
     }
 
+    /** These come first, or each of their audits would read the other story's many transfers again. */
+    @Order(0)
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             graph/facts/*.sst                       | copies are set aside
@@ -71,9 +80,10 @@ class BadSectorsIT {
 
         var client = cluster.clientOf(NODE);
         var _ = IntStream.range(0, sent)
-                .allMatch(i -> client.get("/v1/transfers/T" + i)
-                        .handle((reply, _) -> reply != null && reply.status() == 200)
-                        .join());
+                .mapToObj(i ->
+                        client.get("/v1/transfers/T" + i).handle((reply, _) -> reply != null && reply.status() == 200))
+                .gather(Gatherers.windowFixed(READS_AT_ONCE))
+                .allMatch(reads -> reads.stream().allMatch(CompletableFuture::join));
 
         cluster.awaitReady(NODE);
         assertHealed(node, "copies are set aside");

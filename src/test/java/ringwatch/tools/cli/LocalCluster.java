@@ -165,9 +165,10 @@ public final class LocalCluster implements AutoCloseable {
         return spawn(line);
     }
 
-    /** The start of a command line that runs {@link Main}, on a small machine with the launcher's quick compiler. */
+    /** The start of a command line that runs {@link Main}. Beside brief nodes, or on a small machine, it has only the quick compiler. */
     public static List<String> java(String... flags) {
-        var all = new ArrayList<>(List.of("-Xmx2g", "-XX:TieredStopAtLevel=" + (SMALL_MACHINE ? 1 : 4)));
+        var all = new ArrayList<>(
+                List.of("-Xmx2g", "-XX:TieredStopAtLevel=" + (SMALL_MACHINE || QuickStart.isOn() ? 1 : 4)));
         all.addAll(List.of(flags));
         return NodeJvm.java(all);
     }
@@ -350,7 +351,7 @@ public final class LocalCluster implements AutoCloseable {
     Running spawn(List<String> line) throws IOException {
         var out = Files.createTempFile(scratch, "command", ".out");
         var err = Files.createTempFile(scratch, "command", ".err");
-        var process = new ProcessBuilder(
+        var process = QuickStart.of(
                         Stream.concat(Stream.of("setsid"), line.stream()).toList())
                 .redirectOutput(out.toFile())
                 .redirectError(err.toFile())

@@ -15,6 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +48,7 @@ import ringwatch.tools.oracle.Oracle;
 /** Compares the check with brute force on small worlds in which everything changes while checks are under way. */
 @ParameterizedClass
 @ValueSource(ints = {4, 5})
+@Execution(ExecutionMode.CONCURRENT)
 class MuleOracleTest {
     private static final int WORLDS = Integer.getInteger("worlds", 400);
     private static final String GERMAN_IBAN = "DE89370400440532013000";
