@@ -19,3 +19,19 @@ Without it both lanes took about half as long. The cost is that only the promise
 The aim is still missed. The second lane now sets the time, and most of that is the unit tests, which share their cores with the other lanes. Giving them a lane of their own is the next thing to try.
 
 **A mistake.** `-DskipTests` does not skip Failsafe's tests, so our first build step ran them all, one at a time. It needs `-DskipITs` too.
+
+## At 38 minutes
+
+With 0.4.0's tests a run took 2,264 s. The lane of real nodes set that time, and three classes each kept one core busy for 12 to 17 minutes. We suspected a slower host or slower nodes, and found five plain causes instead.
+The figures are processor time, from one try each on a machine at a load of 50 to 130.
+
+| Cause | Cure | By itself |
+| --- | --- | --- |
+| Every node and command loads and verifies up to 20,000 classes | They start from one archive of classes, which `scripts/archive-classes` makes | A node until ready: 7.0 s became 4.1. A small `audit`: 4.3 s became 2.4 |
+| Commands ran the optimising compiler | Beside brief nodes they do not | It was 8.7 of the 22 s of one large `audit` |
+| Each of the simulator's eight processes compiled the same code, and ran its long classes alone | One process runs twenty cases at once, at the lowest priority, beside the other lanes | Compiling was nearly half of a process's first minute |
+| The oracle listed every mule's neighbours again after each event | It notes them as transfers come | 61% of `FlaggedHubsTest`'s first minute |
+| `BadSectorsIT` read 60,000 rows one at a time, and audited them seven times | It reads 64 at once, and its five small stories come first | Not timed alone. Those five now start on hundreds of transfers, and not tens of thousands |
+
+What is left is flat. An idle node with the quick compiler takes a fifth of a core, in its ticks and the log's heartbeats, so each test's cluster costs a core for as long as it lives.
+We left the oracle's ring search alone, though it is 72% of `HardSearchesTest`, since it must stay plain enough to trust.
