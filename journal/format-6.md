@@ -32,6 +32,9 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `Rules.ofReasons`, `Row.watchedReasons` and `ruled`, `watched` in `Alert`, `Finding` and `Citation`, and a second ending of a citation's key | [What a reason does](what-a-reason-does.md) | `RuleRoutes`. The rest is blank under rules without it |
 | `Action.report`, `Alert.ofPayee`, `Versions.Owner.Payee` and `Kind.REPORT`, a seventh kind of entry in the account table | Reports that count against a payee | `OutcomeRequest`. The filter's files keep their version, since none has such an entry before |
 | `Flag.TRUSTED`, `Versions.Kind.TRUSTED`, `AccountState.trusted`, the question `TrustedWith` | A treasury's own rings | `EntryFormat` for the flag, and `Policy.mayHaveTrustedAccounts` for the question |
+| `LogRule.RESERVES_OWN_NAMES` | No sign-in is named `late_check` or `restore` | The rule |
+| `Worklist.Stopped`, and the question of `Waiting` | [A bank's own queue](banks-share-the-work.md) | `Indexes.ofStop`, by the format in which the row was made, and `BankRoutes` |
+| `Alert.arrivals` | Telling the banks where reported money rests | `OutcomeRequest` |
 
 ## What is planned for it
 

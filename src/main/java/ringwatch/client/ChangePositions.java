@@ -31,8 +31,8 @@ final class ChangePositions {
         long startNanos = System.nanoTime();
         long earlier = latest;
         var result = new CompletableFuture<Reply>();
-        var token = change.token();
-        var _ = calls.send(token == null ? QUESTION : QUESTION.as(token), startNanos)
+        var question = change.token() == null ? QUESTION : QUESTION.as(change.token());
+        var _ = calls.send(change.bank() == null ? question : question.forBank(change.bank()), startNanos)
                 .orTimeout(PROMPT_SECONDS, SECONDS)
                 .handle((reply, failure) -> failure == null ? learnFrom(reply) : OptionalLong.empty())
                 .thenAccept(position -> {

@@ -46,6 +46,27 @@ public record FollowUps(RingwatchClient client) {
         return post("/v1/transfers/" + Call.encode(transfer) + "/report", object().put("why", why));
     }
 
+    /** The same for a payment that another bank made to one of this bank's accounts. */
+    public CompletableFuture<Reply> reportReceived(String payingBank, String transfer, String why) {
+        return post(
+                "/v1/transfers/" + Call.encode(transfer) + "/report?of=" + Call.encode(payingBank),
+                object().put("why", why));
+    }
+
+    /** Of a transfer that waits, as {@code client.page("waiting", …)} lists them. It overrules nothing. */
+    public CompletableFuture<Reply> release(String transfer, String why) {
+        return act(transfer, "release", why);
+    }
+
+    public CompletableFuture<Reply> reject(String transfer, String why) {
+        return act(transfer, "reject", why);
+    }
+
+    /** A bank can flag only an account whose row names it. A second copy undoes no removal that came after the call. */
+    public CompletableFuture<Reply> flagMule(String account) {
+        return post("/v1/flags", object().put("subject", account).put("flag", "mule"));
+    }
+
     public CompletableFuture<Reply> trace(String transfer, int hops, Duration within) {
         return client.get("/v1/transfers/" + Call.encode(transfer) + "/trace?hops=" + hops + "&within=" + within);
     }
@@ -65,6 +86,12 @@ public record FollowUps(RingwatchClient client) {
     /** Those that a row with this {@code rules_version} was decided by. */
     public CompletableFuture<Reply> rules(long version) {
         return client.get("/v1/rules?version=" + version);
+    }
+
+    private CompletableFuture<Reply> act(String transfer, String action, String why) {
+        return post(
+                "/v1/transfers/" + Call.encode(transfer) + "/actions",
+                object().put("action", action).put("why", why));
     }
 
     private CompletableFuture<Reply> outcome(String transfer, ObjectNode body) {

@@ -138,7 +138,7 @@ public final class RingwatchClient implements AutoCloseable {
     /**
      * One page of a feed.
      *
-     * @param feed {@code decisions}, {@code alerts} or {@code cases}
+     * @param feed such as {@code decisions}, {@code alerts}, {@code cases} or {@code waiting}
      * @param after the {@code next} of the page before, or null for the first
      */
     public CompletableFuture<Reply> page(String feed, @Nullable String after, int limit) {

@@ -58,12 +58,20 @@ public final class ChangeRequest {
     private final Service service;
     private final List<Event> events;
     private final Author author;
+    private final Precondition right;
     private final Executor executor;
     private final List<Fate> fates;
     private SenderView view;
     private long through;
 
-    private ChangeRequest(Service service, List<Event> events, Author author, SenderView view, Executor executor) {
+    private ChangeRequest(
+            Service service,
+            List<Event> events,
+            Author author,
+            Precondition right,
+            SenderView view,
+            Executor executor) {
+        this.right = right;
         this.service = service;
         this.events = events;
         this.author = author;
@@ -75,7 +83,18 @@ public final class ChangeRequest {
     /** Its steps run on the executor, one after another. */
     public static CompletableFuture<Result> save(
             Service service, List<Event> events, Author author, SenderView view, Executor executor) {
-        return new ChangeRequest(service, events, author, view, executor).saveFrom(0);
+        return save(service, events, author, Precondition.NONE, view, executor);
+    }
+
+    /** The same, while what gives the sender her right still holds. */
+    public static CompletableFuture<Result> save(
+            Service service,
+            List<Event> events,
+            Author author,
+            Precondition right,
+            SenderView view,
+            Executor executor) {
+        return new ChangeRequest(service, events, author, right, view, executor).saveFrom(0);
     }
 
     private CompletableFuture<Result> saveFrom(int from) {
@@ -121,8 +140,8 @@ public final class ChangeRequest {
         if (free.isEmpty()) {
             return saveFrom(to);
         }
-        var premise =
-                Precondition.allOf(List.of(preconditionAt(through), new Precondition(through, guarded.unlinked())));
+        var premise = Precondition.allOf(
+                List.of(right, preconditionAt(through), new Precondition(through, guarded.unlinked())));
         return Loosenings.among(service, rowsAt(free), author, executor)
                 .thenCompose(read -> read instanceof Read.Found<Loosenings>(var found)
                         ? offerUnwarned(

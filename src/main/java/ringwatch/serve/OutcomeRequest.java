@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -50,6 +51,7 @@ public final class OutcomeRequest {
     private static final int PART_IDS = 2000;
 
     private static final int MAX_TRIES = 10;
+    private static final int TRACES_AT_ONCE = 8;
 
     /**
      * One statement about a transfer.
@@ -91,6 +93,7 @@ public final class OutcomeRequest {
     private final List<Line> lines;
     private final Grant sender;
     private final Author author;
+    private final Precondition premise;
     private final Executor executor;
     private final SortedMap<Integer, Fate> fates = new TreeMap<>();
 
@@ -103,7 +106,9 @@ public final class OutcomeRequest {
     /** The ledger objects to a whole part if its outcomes that need a second approval cannot wait for it. */
     private @Nullable Receipt barToWaiting;
 
-    private OutcomeRequest(Service service, List<Line> lines, Grant sender, Author author, Executor executor) {
+    private OutcomeRequest(
+            Service service, List<Line> lines, Grant sender, Author author, Precondition premise, Executor executor) {
+        this.premise = premise;
         this.service = service;
         this.lines = lines;
         this.sender = sender;
@@ -115,7 +120,13 @@ public final class OutcomeRequest {
     /** Gives each line's fate. Its steps run on the executor, one after another. */
     public static CompletableFuture<List<Fate>> save(
             Service service, List<Line> lines, Grant sender, Author author, Executor executor) {
-        return new OutcomeRequest(service, lines, sender, author, executor).saveNextPart(MAX_TRIES);
+        return save(service, lines, sender, author, Precondition.NONE, executor);
+    }
+
+    /** The same, while what gives the sender her right still holds. */
+    public static CompletableFuture<List<Fate>> save(
+            Service service, List<Line> lines, Grant sender, Author author, Precondition premise, Executor executor) {
+        return new OutcomeRequest(service, lines, sender, author, premise, executor).saveNextPart(MAX_TRIES);
     }
 
     private CompletableFuture<List<Fate>> saveNextPart(int triesLeft) {
@@ -135,7 +146,8 @@ public final class OutcomeRequest {
                 .filesWithAliases(List.copyOf(ids))
                 .thenComposeAsync(
                         read -> switch (read) {
-                            case Read.Found<Casework.Files>(var found) -> new Part(part, found).offer(triesLeft);
+                            case Read.Found<Casework.Files>(var found) ->
+                                new Part(part, found).traceAndOffer(triesLeft);
                             case Read.Unavailable<Casework.Files>(var cause) ->
                                 giveUp(Set.of(), new Receipt.Refused(cause));
                             case Read.Missing<Casework.Files> _ ->
@@ -160,6 +172,10 @@ public final class OutcomeRequest {
         private final Map<Integer, Fate> judged = new HashMap<>();
         private final Set<Precondition.Thing> reads = new LinkedHashSet<>();
         private final Set<Long> mayWait = new HashSet<>();
+
+        /** For the reports that raise an alert, by their indexes among the events. */
+        private final NavigableMap<Integer, TransferFile> untraced = new TreeMap<>();
+
         private final long readAt;
         private final long announcedThrough;
         private final long nowMicros = service.nowMicros();
@@ -259,6 +275,9 @@ public final class OutcomeRequest {
             if ((earlier.isEmpty() || (counts && !hasReported(file, report)))
                     && reads.add(new Precondition.Thing.Actions(Action.Target.TRANSFER, id))) {
                 reads.add(new Precondition.Thing.TransferRecord(file.position()));
+                if (counts && earlier.isEmpty()) {
+                    untraced.put(events.size(), file);
+                }
                 var action = Action.reporting(file.transfer(), file.position(), sender.name(), nowMicros, why);
                 events.add(
                         new Event.Acted(counts ? action.counting(report, earlier.isEmpty() ? alert : null) : action));
@@ -275,13 +294,49 @@ public final class OutcomeRequest {
                             && action.by().equals(sender.name()));
         }
 
-        CompletableFuture<List<Fate>> offer(int triesLeft) {
+        /** A report raises its alert only once, so it is not saved without the banks that the alert is to tell. */
+        CompletableFuture<List<Fate>> traceAndOffer(int triesLeft) {
+            if (untraced.isEmpty()) {
+                return offer(triesLeft);
+            }
+            var traces = new HashMap<Integer, CompletableFuture<Read<List<Alert.Arrival>>>>();
+            while (!untraced.isEmpty() && traces.size() < TRACES_AT_ONCE) {
+                var next = untraced.pollFirstEntry();
+                traces.put(next.getKey(), service.casework().arrivalsOf(next.getValue()));
+            }
+            return CompletableFuture.allOf(traces.values().toArray(CompletableFuture[]::new))
+                    .thenComposeAsync(
+                            _ -> {
+                                for (var trace : traces.entrySet()) {
+                                    if (!(trace.getValue().join()
+                                            instanceof Read.Found<List<Alert.Arrival>>(var arrivals))) {
+                                        return giveUp(
+                                                Set.of(),
+                                                new Receipt.Refused("the reported money cannot be traced now"));
+                                    }
+                                    var action = ((Event.Acted) events.get(trace.getKey())).action();
+                                    events.set(
+                                            trace.getKey(),
+                                            new Event.Acted(action.counting(
+                                                    Objects.requireNonNull(action.report()),
+                                                    Objects.requireNonNull(action.opened())
+                                                            .with(arrivals))));
+                                }
+                                return traceAndOffer(triesLeft);
+                            },
+                            executor);
+        }
+
+        private CompletableFuture<List<Fate>> offer(int triesLeft) {
             if (events.isEmpty()) {
                 return onSaved(0, List.of());
             }
 
             return service.intake()
-                    .save(new Amendment(events, author, new Precondition(readAt, List.copyOf(reads))))
+                    .save(new Amendment(
+                            events,
+                            author,
+                            Precondition.allOf(List.of(premise, new Precondition(readAt, List.copyOf(reads))))))
                     .thenComposeAsync(
                             receipt -> switch (receipt) {
                                 case Receipt.Stored(long first) -> onSaved(first, List.of());

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param position the transfer's, as is {@code amountMinor}
  * @param ofPayee it is a report that joins its payee's case, and opens none of its own
  * @param watched it is strong, but the rules only watched its reason
+ * @param arrivals of a report, as its money was traced when it was made
  */
 public record Alert(
         long number,
@@ -24,8 +25,12 @@ public record Alert(
         long announcedThrough,
         long madeAtMicros,
         @Since(6) boolean ofPayee,
-        @Since(6) boolean watched) {
+        @Since(6) boolean watched,
+        @Since(6) List<Arrival> arrivals) {
     private static final int CASE_ID_BYTES = 16;
+
+    /** A payment that brought traced money to an account where some rests, and that account's bank. */
+    public record Arrival(String bank, Name account, long amountMinor, long timeMicros) {}
 
     /** As before format 6. */
     public Alert(
@@ -36,7 +41,17 @@ public record Alert(
             Evidence evidence,
             long announcedThrough,
             long madeAtMicros) {
-        this(number, transfer, position, amountMinor, evidence, announcedThrough, madeAtMicros, false, false);
+        this(
+                number,
+                transfer,
+                position,
+                amountMinor,
+                evidence,
+                announcedThrough,
+                madeAtMicros,
+                false,
+                false,
+                List.of());
     }
 
     /** Its number and its times are those of the place in the log at which the report is saved. */
@@ -47,11 +62,26 @@ public record Alert(
                 Stream.of(transfer.payer(), transfer.payee()).distinct().toList(),
                 List.of(),
                 position);
-        return new Alert(0, transfer.id(), position, transfer.amountMinor(), evidence, 0, 0, ofPayee, false);
+        return new Alert(0, transfer.id(), position, transfer.amountMinor(), evidence, 0, 0, ofPayee, false, List.of());
+    }
+
+    public Alert with(List<Arrival> traced) {
+        return new Alert(
+                number,
+                transfer,
+                position,
+                amountMinor,
+                evidence,
+                announcedThrough,
+                madeAtMicros,
+                ofPayee,
+                watched,
+                traced);
     }
 
     public Alert raisedAs(long place, long announced, long atMicros) {
-        return new Alert(place, transfer, position, amountMinor, evidence, announced, atMicros, ofPayee, watched);
+        return new Alert(
+                place, transfer, position, amountMinor, evidence, announced, atMicros, ofPayee, watched, arrivals);
     }
 
     public String id() {

@@ -1,5 +1,6 @@
 package ringwatch.cluster.ledger;
 
+import java.util.List;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Reason;
@@ -74,6 +75,7 @@ public final class Alerted implements Change {
                 announcedThrough,
                 madeAtMicros,
                 false,
-                watched);
+                watched,
+                List.of());
     }
 }

@@ -301,7 +301,7 @@ public final class OwedChecks {
 
     private void addRow(Page page, long position, int reasons, long atMicros, Moment moment) {
         if (newRows == null) {
-            newRows = new Rows(rows + 1, expectedRows);
+            newRows = new Rows(rows + 1, moment.format, expectedRows);
             moment.changes.add(newRows);
         }
         rows++;

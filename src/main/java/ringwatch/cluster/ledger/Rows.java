@@ -27,12 +27,14 @@ public final class Rows implements Change {
             .toList();
 
     private final long firstNumber;
+    private final int format;
     private final List<Block> blocks;
     private final LongArrayList positions;
     private final LongArrayList decidedAtMicros;
     private final IntArrayList reasons;
 
-    Rows(long firstNumber, int expected) {
+    Rows(long firstNumber, int format, int expected) {
+        this.format = format;
         this.firstNumber = firstNumber;
         blocks = new ArrayList<>(expected);
         positions = new LongArrayList(expected);
@@ -85,6 +87,11 @@ public final class Rows implements Change {
                 reasonsOf(strong(reasons)),
                 reasonsOf(weak(reasons)),
                 atMicros);
+    }
+
+    /** The one in force when they were made. */
+    public int format() {
+        return format;
     }
 
     public int size() {

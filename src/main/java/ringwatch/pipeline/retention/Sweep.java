@@ -66,9 +66,7 @@ final class Sweep {
             case OPENED_ALERTS -> eraseBelow(shard, table, FactKey.of(cutoff.alerts() + 1));
             case SELF_PAYERS, STRAY_IDS, ALIASES ->
                 eraseEach(shard, table, fact -> FactKey.number(fact.key()) <= forgotten);
-            case WORKLISTS ->
-                eraseEach(shard, table, fact -> Indexes.listsAlertThrough(fact.key(), cutoff.alerts()))
-                        || Arrays.compareUnsigned(from, Mentions.keyBeyond(cutoff.alerts())) >= 0;
+            case WORKLISTS -> eraseListed(shard);
             case REFERENCE, ACTIONS, COUNTRIES, RULES, NUMBERINGS, CHANGES -> true;
         };
     }
@@ -122,6 +120,16 @@ final class Sweep {
                 table,
                 fact -> FactKey.number(fact.key()) <= erased
                         && (table != Table.CITATIONS || Citations.positionIn(fact.value()) <= cutoff.records()));
+    }
+
+    /** It jumps over the mentions that are kept, which are most of the table. */
+    private boolean eraseListed(int shard) {
+        var stops = new Indexes.Worklist.Stopped("").prefix();
+        if (Arrays.compareUnsigned(from, Mentions.keyBeyond(cutoff.alerts())) >= 0
+                && Arrays.compareUnsigned(from, stops) < 0) {
+            from = stops;
+        }
+        return eraseEach(shard, Table.WORKLISTS, fact -> Indexes.isForgotten(fact, cutoff));
     }
 
     private boolean eraseEach(int shard, Table table, Predicate<FactStore.Fact> isForgotten) {

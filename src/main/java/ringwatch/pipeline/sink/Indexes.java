@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
@@ -18,7 +19,7 @@ import ringwatch.store.FactKey;
 import ringwatch.store.FactStore;
 import ringwatch.store.Table;
 
-/** The facts that casework adds to the stores: two for an alert, one for a timeout, and up to three for an action. */
+/** The facts that casework adds to the stores: two for an alert, up to three for a stopped transfer, and up to three for an action. */
 public final class Indexes {
     public static final Codec<Action> ACTION = Codec.of(Action.class);
 
@@ -58,6 +59,10 @@ public final class Indexes {
         @Since(5)
         record Opened() implements Worklist {}
 
+        /** The number of a row that stopped its transfer, to that transfer's position. The hub's list has every bank's. */
+        @Since(6)
+        record Stopped(String bank) implements Worklist {}
+
         default byte[] prefix() {
             return CODEC.encode(this);
         }
@@ -82,11 +87,7 @@ public final class Indexes {
                 FactKey.of(worklist.prefix(), number),
                 action.subject().packed()));
         if (action.verb().resolvesTransfer()) {
-            list.accept(new Worklist.Resolved(""), position);
-            var id = action.subject().toString();
-            if (id.indexOf(':') > 0) {
-                list.accept(new Worklist.Resolved(id.substring(0, id.indexOf(':'))), position);
-            }
+            listsOf(action.subject()).forEach(bank -> list.accept(new Worklist.Resolved(bank), position));
         } else if (action.verb() == Action.Verb.TAKE || action.verb().closesCase()) {
             list.accept(new Worklist.Worked(), falling(position));
         }
@@ -107,17 +108,49 @@ public final class Indexes {
         return new FactStore.Fact(shard, Table.TRANSFER_ALERTS, key, Finding.CODEC.encode(finding));
     }
 
-    /** On the shard of the transfer's id. */
-    public static FactStore.Fact ofTimeout(int shard, Change.Decided decided) {
+    /** For a row that does not approve, on the shard of the transfer's id. */
+    public static List<FactStore.Fact> ofStop(int shard, Change.Decided decided, int format) {
         var position = FactKey.of(decided.row().position());
-        return new FactStore.Fact(shard, Table.TIMEOUTS, FactKey.of(decided.number()), position);
+        var facts = new ArrayList<FactStore.Fact>();
+        if (decided.row().timedOut()) {
+            facts.add(new FactStore.Fact(shard, Table.TIMEOUTS, FactKey.of(decided.number()), position));
+        }
+        if (format >= 6) {
+            for (var bank : listsOf(decided.row().id())) {
+                facts.add(new FactStore.Fact(
+                        shard,
+                        Table.WORKLISTS,
+                        FactKey.of(new Worklist.Stopped(bank).prefix(), decided.number()),
+                        position));
+            }
+        }
+        return facts;
     }
 
-    /** Whether a key of {@link Table#WORKLISTS} was written by the time of this event and this alert. */
-    public static boolean wasListedBy(byte[] key, long lastPosition, long lastAlert) {
+    /** The bank in whose id space a transfer is, or empty for the hub's. */
+    public static String bankOf(Name transfer) {
+        var id = transfer.toString();
+        return id.substring(0, Math.max(0, id.indexOf(':')));
+    }
+
+    private static List<String> listsOf(Name transfer) {
+        var bank = bankOf(transfer);
+        return bank.isEmpty() ? List.of("") : List.of("", bank);
+    }
+
+    /** Whether a fact of {@link Table#WORKLISTS} is of no more use after a cutoff. */
+    public static boolean isForgotten(FactStore.Fact fact, Cutoff cutoff) {
+        return Worklist.CODEC.decode(fact.key()) instanceof Worklist.Stopped
+                ? FactKey.number(fact.value()) <= cutoff.records()
+                : listsAlertThrough(fact.key(), cutoff.alerts());
+    }
+
+    /** Whether a key of {@link Table#WORKLISTS} was written by the time of this event, row and alert. */
+    public static boolean wasListedBy(byte[] key, long lastPosition, long lastRow, long lastAlert) {
         long number = FactKey.number(key);
         return switch (Worklist.CODEC.decode(key)) {
             case Worklist.ByValue _ -> number <= lastAlert;
+            case Worklist.Stopped _ -> number <= lastRow;
             case Worklist.Mentioned _ -> falling(number) <= lastAlert;
             case Worklist.Worked _ -> falling(number) <= lastPosition;
             case Worklist.Resolved _, Worklist.ResolvedTransfer _, Worklist.Opened _ -> number <= lastPosition;
@@ -126,8 +159,8 @@ public final class Indexes {
 
     /** Whether a key of {@link Table#WORKLISTS} stands for an alert with this number or a lower one. */
     public static boolean listsAlertThrough(byte[] key, long lastAlert) {
-        long noEvent = -1;
-        return wasListedBy(key, noEvent, lastAlert);
+        long none = -1;
+        return wasListedBy(key, none, none, lastAlert);
     }
 
     public static byte[] actionsPrefix(Keys keys, Action.Target target, Name subject) {

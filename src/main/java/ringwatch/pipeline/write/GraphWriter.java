@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Decision;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.model.Keys;
@@ -306,8 +307,8 @@ public final class GraphWriter {
             if (holdings.holds(shard)) {
                 var decided = rows.get(i);
                 batch.addAll(RowSink.factsOf(shard, decided));
-                if (decided.row().timedOut()) {
-                    batch.add(Indexes.ofTimeout(shard, decided));
+                if (decided.row().decision() != Decision.APPROVE) {
+                    batch.addAll(Indexes.ofStop(shard, decided, rows.format()));
                 }
             }
         }

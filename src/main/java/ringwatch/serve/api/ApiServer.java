@@ -116,7 +116,7 @@ public final class ApiServer implements AutoCloseable {
         new TransferStatusRoutes(service, config.currency()).addTo(routes);
         new OutcomeRoutes(service, parser, config.currency()).addTo(routes);
         new TraceRoutes(service, config.currency()).addTo(routes);
-        new BankAlertRoutes(service, config.currency(), config.lineage()).addTo(routes);
+        new BankRoutes(service, config.currency(), config.lineage()).addTo(routes);
         new ReferenceRoutes(service, parser, names, config.currency()).addTo(routes);
         new ResultRoutes(service, config.lineage()).addTo(routes);
         new RuleRoutes(service, config.currency()).addTo(routes);

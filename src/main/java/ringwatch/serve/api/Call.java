@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
+import ringwatch.base.input.Names;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.ingest.Author;
@@ -50,6 +51,17 @@ record Call(
     /** What stands before the caller's transfer ids inside the hub. */
     String idPrefix() {
         return caller().role() == Grant.Role.BANK ? caller().name() + ":" : "";
+    }
+
+    /** Whose transfers a list is to have, or empty for all. A bank can name only itself. */
+    String bank() {
+        var named = query("bank");
+        if (caller().role().isStaff()) {
+            return named == null ? "" : Names.tokenName("bank", named);
+        } else if (named != null && !named.equals(caller().name())) {
+            throw new Problem(403, "bank: the role bank may list only its own");
+        }
+        return caller().name();
     }
 
     /** Browsers drop {@code .} and {@code ..} from a path however they are encoded, so a dash there defers to the query. */

@@ -13,6 +13,7 @@ import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.Service;
@@ -137,11 +138,15 @@ record CaseViews(Service service, Currency currency) {
     /** Nothing unless the transfer waits and holds expire. The time left is by the cluster's clock, so no reader needs her own. */
     Json.Members deadline(TransferFile file) {
         var row = file.stored().row();
-        long holdForMicros = file.isWaiting() ? service.casework().rules().holdForMicros() : 0;
-        if (row == null || holdForMicros == 0) {
+        return row != null && file.isWaiting() ? deadline(row) : _ -> {};
+    }
+
+    Json.Members deadline(Row ofWaiting) {
+        long holdForMicros = service.casework().rules().holdForMicros();
+        if (holdForMicros == 0) {
             return _ -> {};
         }
-        long endMicros = row.decidedAtMicros() + holdForMicros;
+        long endMicros = ofWaiting.decidedAtMicros() + holdForMicros;
         long leftMicros = Math.max(0, endMicros - service.nowMicros());
         return json -> {
             json.writeStringProperty("expires_at", Times.format(endMicros));

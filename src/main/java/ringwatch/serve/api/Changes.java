@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.LongFunction;
 import ringwatch.base.model.Conflict;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.SenderView;
 import ringwatch.serve.ChangeRequest;
 import ringwatch.serve.ChangeRequest.Fate;
@@ -17,12 +18,14 @@ import ringwatch.serve.query.Read;
 
 /** A {@link ChangeRequest} over HTTP: the header that it comes with, the header of its answer, and 412 and 428. */
 record Changes(Service service, Currency currency) {
-    CompletionStage<List<Fate>> save(Call call, List<Event> events) {
-        return save(call, viewOf(call), events);
+    CompletionStage<List<Fate>> save(Call call, List<Event> events, Precondition right) {
+        return save(call, viewOf(call), events, right);
     }
 
-    private CompletionStage<List<Fate>> save(Call call, CompletionStage<SenderView> seen, List<Event> events) {
-        return seen.thenCompose(view -> ChangeRequest.save(service, events, call.author(), view, call.executor()))
+    private CompletionStage<List<Fate>> save(
+            Call call, CompletionStage<SenderView> seen, List<Event> events, Precondition right) {
+        return seen.thenCompose(
+                        view -> ChangeRequest.save(service, events, call.author(), right, view, call.executor()))
                 .thenApply(result -> {
                     if (result.through() > 0) {
                         call.sender().tell(result.through());
@@ -33,7 +36,7 @@ record Changes(Service service, Currency currency) {
 
     /** Answers by its position, or else with what became of it. */
     CompletionStage<Reply> save(Call call, Event event, LongFunction<CompletionStage<Reply>> onSaved) {
-        return save(call, List.of(event))
+        return save(call, List.of(event), Precondition.NONE)
                 .thenCompose(fates -> fates.getFirst() instanceof Fate.Saved(long position)
                         ? onSaved.apply(position)
                         : whole(call, fates.getFirst()).now());
@@ -44,7 +47,11 @@ record Changes(Service service, Currency currency) {
         if (!seen.isStated()) {
             return save(call, event, onSaved);
         }
-        return save(call, CompletableFuture.completedFuture(SenderView.at(seen.position())), List.of(event))
+        return save(
+                        call,
+                        CompletableFuture.completedFuture(SenderView.at(seen.position())),
+                        List.of(event),
+                        Precondition.NONE)
                 .thenCompose(fates -> switch (fates.getFirst()) {
                     case Fate.Saved(long position) -> onSaved.apply(position);
                     case Fate.InConflict(var conflict) -> throw changedSince(conflict.thing());

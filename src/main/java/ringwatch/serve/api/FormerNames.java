@@ -109,6 +109,20 @@ final class FormerNames {
                 });
     }
 
+    /** Gives each row its stored name in place, and refuses none. One whose bank is not named keeps the name that it came with. */
+    CompletionStage<Boolean> inRows(Call call, RequestRows<Event> rows) {
+        return resolve(
+                call,
+                rows.values().stream().flatMap(FormerNames::accountsOf),
+                Stream.of(),
+                Problem::refused,
+                stored -> {
+                    rows.values()
+                            .replaceAll(row -> stored.banklessIn(row).findAny().isPresent() ? row : stored.of(row));
+                    return CompletableFuture.completedFuture(true);
+                });
+    }
+
     static Problem refusal(String field, List<Name> accounts) {
         var named = accounts.stream()
                 .limit(MAX_NAMED)

@@ -18,6 +18,7 @@ import ringwatch.base.input.NonValues;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.Precondition;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.OutcomeRequest.Fate;
@@ -30,7 +31,7 @@ import ringwatch.serve.iso.IdSpaces;
 import ringwatch.serve.iso.Totals;
 import ringwatch.store.Aliases;
 
-/** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers. */
+/** What became of payments, and reports of fraud, as JSON, pacs.002, pacs.004 and camt.056. A bank's token finds only its own transfers, and can report those that it received. */
 final class OutcomeRoutes {
     private static final int MAX_REASON_CHARS = 35;
 
@@ -59,12 +60,18 @@ final class OutcomeRoutes {
 
     private CompletionStage<Reply> report(Call call) {
         var why = Actions.why(call.json(), Action.Verb.REPORT, Actions.MAX_WHY_CHARS);
-        var sought = new Sought.ById(Name.of(call.idPrefix() + call.parameter("id")));
+        var of = call.query("of");
+        var prefix = of == null ? call.idPrefix() : Names.tokenName("of", of) + ":";
+        var sought = new Sought.ById(Name.of(prefix + call.parameter("id")));
         var statement = new Statement(new OutcomeRequest.Line(sought, null, why), "");
-        return OutcomeRequest.save(service, List.of(statement.line), call.caller(), call.author(), call.executor())
+        var right = call.caller().role().isStaff() || prefix.equals(call.idPrefix())
+                ? CompletableFuture.completedFuture(Precondition.NONE)
+                : new OwnAccounts(service, call).received(sought);
+        return right.thenCompose(premise -> OutcomeRequest.save(
+                        service, List.of(statement.line), call.caller(), call.author(), premise, call.executor()))
                 .thenApply(fates -> fates.getFirst() instanceof Fate.Failed(var receipt)
                         ? OutcomeViews.failure(receipt).reply()
-                        : answer(call, statement, fates.getFirst()).reply());
+                        : answer(prefix, statement, fates.getFirst()).reply());
     }
 
     private CompletionStage<Reply> ofOne(Call call) {
@@ -145,7 +152,7 @@ final class OutcomeRoutes {
                         throw OutcomeViews.failure(receipt);
                     }
                     return rows.reply(IntStream.range(0, fates.size())
-                            .mapToObj(i -> answer(call, statements.get(i), fates.get(i)))
+                            .mapToObj(i -> answer(call.idPrefix(), statements.get(i), fates.get(i)))
                             .toList());
                 });
     }
@@ -173,9 +180,8 @@ final class OutcomeRoutes {
         return new Problem(404, "transfer: none matches, because " + cause);
     }
 
-    private Answer answer(Call call, Statement statement, Fate fate) {
-        Function<Name, String> shown =
-                id -> id.toString().substring(call.idPrefix().length());
+    private Answer answer(String idPrefix, Statement statement, Fate fate) {
+        Function<Name, String> shown = id -> id.toString().substring(idPrefix.length());
         return switch (fate) {
             case Fate.Saved(var told) ->
                 new Answer(

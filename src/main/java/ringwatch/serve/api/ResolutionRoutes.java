@@ -37,7 +37,13 @@ final class ResolutionRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add("POST", "/v1/transfers/{id}/actions", Access.ANALYST, Seen.reading(service, this::onTransfer));
+        var ofStaff = Seen.reading(service, this::onTransfer);
+        var ofBank = new BankResolution(service, actions);
+        routes.add(
+                "POST",
+                "/v1/transfers/{id}/actions",
+                Access.ANY_TOKEN,
+                call -> (call.caller().role().isStaff() ? ofStaff : ofBank).handle(call));
         routes.add("POST", "/v1/cases/{id}/transfers", Access.ANALYST, Seen.reading(service, this::resolveCase));
         routes.add("POST", "/v1/timeouts/release", Access.ANALYST, Seen.reading(service, this::releaseClean));
         routes.add("GET", "/v1/resolutions", Access.ANY_TOKEN_AS_IT_IS, this::resolutions);

@@ -13,7 +13,8 @@ enum TextRules {
     FIELD_NAMES(TextRule.NO_FIELD_NAMES.json(), FieldNames::checked),
     SUBMITTERS("[]", Submitters::checked),
     DUPLICATE_CODES("[]", DuplicateCodes::checked),
-    ACCOUNT_PATTERNS("{}", AccountPatterns::checked);
+    ACCOUNT_PATTERNS("{}", AccountPatterns::checked),
+    BANKS_RESOLVE("[]", BanksResolve::checked);
 
     private final String preset;
 

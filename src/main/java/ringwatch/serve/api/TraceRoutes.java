@@ -15,8 +15,7 @@ import ringwatch.serve.casework.Trace;
 
 /** Where a transfer's money went. */
 final class TraceRoutes {
-    private static final int USUAL_HOPS = 5;
-    private static final String USUAL_WINDOW = "P7D";
+
     private static final long LARGEST_ANSWER_BYTES = 4 << 20;
 
     private final Service service;
@@ -33,12 +32,12 @@ final class TraceRoutes {
 
     private CompletionStage<Reply> trace(Call call) {
         var id = call.parameter("id");
-        long hops = CaseRoutes.number("hops", call.query("hops"), USUAL_HOPS);
+        long hops = CaseRoutes.number("hops", call.query("hops"), Trace.USUAL_HOPS);
         if (hops < 1 || hops > Rules.MAX_LEGS) {
             throw new BadInput("hops", Long.toString(hops), "a number from 1 to " + Rules.MAX_LEGS);
         }
-        long withinMicros =
-                RuleValues.durationMicros("within", Objects.requireNonNullElse(call.query("within"), USUAL_WINDOW));
+        long withinMicros = RuleValues.durationMicros(
+                "within", Objects.requireNonNullElse(call.query("within"), Trace.USUAL_WINDOW.toString()));
         call.reserve(LARGEST_ANSWER_BYTES);
         return call.read(
                         new TransferInPath(service, call)

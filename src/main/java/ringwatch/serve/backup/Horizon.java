@@ -36,7 +36,7 @@ public record Horizon(long lastPosition, long announcedThrough, long rows, long 
             case ROW_FEED, TIMEOUTS -> FactKey.number(fact.key()) <= rows;
             case ALERTS, CASE_ALERTS, CASE_FEED, CITATIONS, TRANSFER_ALERTS, WEAK_ALERTS, TRANSFER_WEAK_ALERTS ->
                 FactKey.number(fact.key()) <= alerts;
-            case WORKLISTS -> Indexes.wasListedBy(fact.key(), lastPosition, alerts);
+            case WORKLISTS -> Indexes.wasListedBy(fact.key(), lastPosition, rows, alerts);
             case REFERENCE -> ~FactKey.number(fact.key()) <= lastPosition;
         };
     }

@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
-import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -28,13 +28,14 @@ import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
 /**
- * One bank's share of the strong alerts: those that name an account whose row had that bank when the transfer was judged. Nothing is
- * stored for it, since strong alerts are few enough to pass over.
+ * One bank's share of the strong alerts: those that name an account whose row had that bank when the transfer was judged, and the reports
+ * whose money was traced to that bank. It has no index, since strong alerts are few enough to pass over.
  */
 public final class BankAlerts {
     private static final int ALERTS_PER_STEP = 1000;
 
     private static final int MAX_UNFINISHED = 1024;
+    private static final int MAX_ARRIVALS_AT_A_BANK = 100;
 
     /** All that the bank may see of an alert. The id is another for each bank, and tells nothing of the alert's number. */
     public record Item(long id, Reason kind, List<Name> accounts, List<Leg> legs) {}
@@ -66,6 +67,22 @@ public final class BankAlerts {
 
     BankAlerts(Archive archive) {
         this.archive = archive;
+    }
+
+    /** For each bank, those that carried the most. What rests with the payer has not gone anywhere. */
+    static List<Alert.Arrival> arrivalsOf(TransferFile reported, Trace trace, AccountBanks ofResting) {
+        var origin = new Trace.Leg(reported.transfer(), reported.position(), reported.keptMinor(), 0);
+        var counts = new HashMap<String, Integer>();
+        return Stream.concat(Stream.of(origin), trace.legs().stream())
+                .sorted(Comparator.comparingLong(Trace.Leg::tracedMinor).reversed())
+                .map(Trace.Leg::transfer)
+                .filter(leg -> !leg.payee().equals(origin.transfer().payer()))
+                .flatMap(leg -> ofResting
+                        .bankOf(leg.payee())
+                        .map(bank -> new Alert.Arrival(bank, leg.payee(), leg.amountMinor(), leg.timeMicros()))
+                        .stream())
+                .filter(arrival -> counts.merge(arrival.bank(), 1, Integer::sum) <= MAX_ARRIVALS_AT_A_BANK)
+                .toList();
     }
 
     void serve(Answers answers) {
@@ -162,7 +179,8 @@ public final class BankAlerts {
                         .mapToObj(asks::get)
                         .collect(Collectors.toSet());
                 var alerts = all.items().stream()
-                        .filter(alert -> questionsOf(alert).anyMatch(own::contains))
+                        .filter(alert -> questionsOf(alert).anyMatch(own::contains)
+                                || tracedIn(alert).findAny().isPresent())
                         .limit(limit)
                         .toList();
                 if (alerts.isEmpty() && all.next() < through) {
@@ -186,19 +204,28 @@ public final class BankAlerts {
             return alert.evidence().accounts().stream().map(account -> new IsAt(account, start.bank, alert.position()));
         }
 
+        private Stream<Leg> tracedIn(Alert alert) {
+            return alert.arrivals().stream()
+                    .filter(arrival -> arrival.bank().equals(start.bank))
+                    .map(arrival ->
+                            new Leg(arrival.account(), Direction.IN, arrival.amountMinor(), arrival.timeMicros()));
+        }
+
         private Item itemOf(Alert alert, Exhibits.Kept kept, Set<IsAt> own) {
-            var accounts = questionsOf(alert)
-                    .filter(own::contains)
-                    .map(IsAt::account)
-                    .distinct()
-                    .toList();
-            var legs = kept.of(alert, alert.cited())
+            var named =
+                    questionsOf(alert).filter(own::contains).map(IsAt::account).toList();
+            var cited = kept.of(alert, alert.cited())
                     .map(TransferFile::transfer)
-                    .sorted(Comparator.comparingLong(Transfer::timeMicros))
                     .flatMap(leg -> Stream.of(
                             new Leg(leg.payer(), Direction.OUT, leg.amountMinor(), leg.timeMicros()),
                             new Leg(leg.payee(), Direction.IN, leg.amountMinor(), leg.timeMicros())))
-                    .filter(leg -> accounts.contains(leg.account))
+                    .filter(leg -> named.contains(leg.account))
+                    .toList();
+            var accounts = Stream.concat(named.stream(), tracedIn(alert).map(Leg::account))
+                    .distinct()
+                    .toList();
+            var legs = Stream.concat(cited.stream(), tracedIn(alert).filter(leg -> !named.contains(leg.account)))
+                    .sorted(Comparator.comparingLong(Leg::timeMicros))
                     .toList();
             long id = archive.keys.key(Name.of(alert.number() + " " + alert.madeAtMicros() + " " + start.bank));
             return new Item(id, alert.evidence().kind(), accounts, legs);

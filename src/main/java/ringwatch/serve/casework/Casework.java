@@ -302,6 +302,32 @@ public final class Casework {
                 (moment, reads, done) -> readers.bankAlerts.page(reads, bank, after, limit, moment, timeIsUp, done));
     }
 
+    /** A page of one bank's waiting transfers, or of all if its name is empty. Nodes know its question from format 6 on. */
+    public CompletableFuture<Read<Results.Page<StoredTransfer>>> waiting(String bank, long after, int limit) {
+        var timeIsUp = inquiries.timeToWrapUp();
+        return inquiries.<Long, Results.Page<StoredTransfer>>ofShards(
+                ledger -> ledger.savedBefore(6),
+                oldThrough -> (moment, reads, done) -> readers.waiting.page(
+                        reads, new Waiting.Query(bank, oldThrough, moment, timeIsUp), after, limit, done));
+    }
+
+    public CompletableFuture<Read<AccountBanks>> banksOf(List<Name> accounts) {
+        return inquiries.ofShards((moment, reads, done) ->
+                AccountBanks.read(readers.archive.keys, reads, accounts, moment.lastPosition(), found(done)));
+    }
+
+    /** What a report of a transfer tells the banks at which its money rests. */
+    public CompletableFuture<Read<List<Alert.Arrival>>> arrivalsOf(TransferFile reported) {
+        return after(
+                trace(reported, Trace.USUAL_HOPS, Trace.USUAL_WINDOW.toNanos() / 1000),
+                trace -> after(
+                        banksOf(trace.resting().stream()
+                                .map(Trace.Rest::account)
+                                .toList()),
+                        banks -> CompletableFuture.completedFuture(
+                                new Read.Found<>(BankAlerts.arrivalsOf(reported, trace, banks)))));
+    }
+
     /** Strong and weak. */
     public CompletableFuture<Read<List<CaseFile.Exhibit>>> alertsOfTransfer(Name id) {
         return inquiries.ofShards((_, reads, done) -> readers.archive.askTransfers(reads, List.of(id), files -> {

@@ -12,6 +12,7 @@ public final class Readers {
     final CaseQueue cases;
     final Standings standings;
     final TimeoutQueue timeouts;
+    final Waiting waiting;
     final Timeouts lateChecks;
     final Resolutions resolutions;
     final Neighbours neighbours;
@@ -28,7 +29,9 @@ public final class Readers {
         cases = new CaseQueue(archive, holdings);
         citingCases = new CitingCases(archive);
         standings = new Standings(archive, citingCases);
-        timeouts = new TimeoutQueue(archive, standings, holdings);
+        var stops = new StopLists(archive, holdings);
+        timeouts = new TimeoutQueue(archive, standings, stops);
+        waiting = new Waiting(archive, stops);
         lateChecks = new Timeouts(archive, standings);
         resolutions = new Resolutions(archive, citingCases);
         neighbours = new Neighbours(archive, edges);
@@ -49,6 +52,7 @@ public final class Readers {
         cases.serve(answers);
         citingCases.serve(answers);
         timeouts.serve(answers);
+        waiting.serve(answers);
         lateChecks.serve(answers);
         resolutions.serve(answers);
         neighbours.serve(answers);

@@ -7,9 +7,13 @@ import java.util.Optional;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Decision;
+import ringwatch.base.model.Effect;
 import ringwatch.base.model.Ground;
+import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Signature;
+import ringwatch.pipeline.sink.Indexes;
 import ringwatch.serve.casework.Ruling.Cause;
 import ringwatch.serve.casework.Standing.Objection;
 
@@ -94,7 +98,31 @@ public final class ResolutionRules {
                 rules, own(rules.onExpiry().orElseThrow(), Signature.EXPIRY, why, nowMicros, standing), standing);
     }
 
+    /**
+     * For a bank's own payment that waits. It is shown nothing of the standing, so it can overrule nothing, and a refusal has no cause.
+     *
+     * @param mayResolve the decisions that are left to banks
+     */
+    public static Optional<Action> forBank(Rules rules, List<Decision> mayResolve, Action wish, Standing standing) {
+        var file = standing.file();
+        // A timeout says review, whatever its checks found later.
+        boolean isHubsHold = !mayResolve.contains(Decision.HOLD)
+                && requireNonNull(file.stored().row()).timedOut()
+                && file.unwatchedFindings().stream()
+                        .map(Indexes.Finding::kind)
+                        .anyMatch(kind -> Reason.CHECKED.contains(kind)
+                                && rules.effectOf(kind, file.transfer().id()) == Effect.HOLD);
+        return unattended(rules, wish, standing, !isHubsHold && standing.isUnopposed())
+                        instanceof Ruling.Allowed(var action)
+                ? Optional.of(action)
+                : Optional.empty();
+    }
+
     private static Ruling unattended(Rules rules, Action wish, Standing standing) {
+        return unattended(rules, wish, standing, standing.isUndisputed());
+    }
+
+    private static Ruling unattended(Rules rules, Action wish, Standing standing, boolean mayBePaid) {
         if (!standing.file().isWaiting()) {
             return new Ruling.Spared(Cause.NOT_WAITING);
         } else if (wish.verb() == Action.Verb.REJECT) {
@@ -102,7 +130,7 @@ public final class ResolutionRules {
         } else if (rules.needsApprovalToRelease(standing.file().transfer().amountMinor())) {
             return new Ruling.Refused("it needs a second approval");
         }
-        return standing.isUndisputed() ? allow(wish, standing) : new Ruling.Spared(Cause.CHANGED_SINCE);
+        return mayBePaid ? allow(wish, standing) : new Ruling.Spared(Cause.CHANGED_SINCE);
     }
 
     private static Action own(Action.Verb verb, String by, String why, long nowMicros, Standing standing) {

@@ -5,10 +5,20 @@ import java.util.TreeMap;
 
 /** Stretches of an index that hold only finished work, as far as scans have found. Losing them costs only time. Any thread may call. */
 final class Runs<K extends Comparable<K>> {
-    private static final int MAX_RUNS = 2048;
+    private static final int USUAL_MOST = 2048;
+
+    private final int most;
 
     /** From the start of a run to its end. No two touch. */
     private final NavigableMap<K, K> runs = new TreeMap<>();
+
+    Runs() {
+        this(USUAL_MOST);
+    }
+
+    Runs(int most) {
+        this.most = most;
+    }
 
     /** The end of the run that goes on from this place, or else the place itself. */
     synchronized K skip(K place) {
@@ -25,7 +35,7 @@ final class Runs<K extends Comparable<K>> {
         var end = skip(to);
         runs.subMap(start, true, end, true).clear();
         runs.put(start, end);
-        if (runs.size() > MAX_RUNS) {
+        if (runs.size() > most) {
             runs.pollLastEntry();
         }
     }

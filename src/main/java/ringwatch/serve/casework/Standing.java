@@ -174,10 +174,13 @@ public record Standing(
 
     /** The same, but a weak alert of its own may have been cleared. */
     boolean isUndisputed() {
-        return !file.hasStoppingFinding()
-                && objections.isEmpty()
+        return !file.hasStoppingFinding() && cases.stream().noneMatch(InCase::isOpenAgainstIt) && isUnopposed();
+    }
+
+    /** Whether nothing speaks against its release but its own alerts. */
+    boolean isUnopposed() {
+        return objections.isEmpty()
                 && !awaitsApproval()
-                && cases.stream().noneMatch(InCase::isOpenAgainstIt)
                 && bearings().noneMatch(each -> each.warning().isAgainst(Action.Verb.RELEASE));
     }
 

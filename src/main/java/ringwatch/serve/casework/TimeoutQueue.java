@@ -7,16 +7,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
-import ringwatch.pipeline.sink.Movement;
 import ringwatch.serve.query.Inquiries;
-import ringwatch.store.FactKey;
-import ringwatch.store.Table;
 
 /** Lists the transfers that timed out and still wait, in the order of their decisions. */
 public final class TimeoutQueue {
@@ -54,13 +50,12 @@ public final class TimeoutQueue {
     private final Archive archive;
     private final Standings standings;
 
-    /** In the feed of decisions. The end of a wait is final, as is forgetting, and the feed grows only at its end. So they stay true. */
-    private final ShardMemory<Runs<Long>> resolved;
+    private final StopLists lists;
 
-    TimeoutQueue(Archive archive, Standings standings, Supplier<Object> holdings) {
+    TimeoutQueue(Archive archive, Standings standings, StopLists lists) {
         this.standings = standings;
         this.archive = archive;
-        this.resolved = new ShardMemory<>(holdings, _ -> new Runs<>());
+        this.lists = lists;
     }
 
     void serve(Answers answers) {
@@ -117,40 +112,16 @@ public final class TimeoutQueue {
         return new Row(standing, check == LateCheck.CLEAN && !standing.isClean() ? LateCheck.FLAGGED : check);
     }
 
-    /**
-     * Seeks again after each run that it can jump over. A timeout stays for as long as its transfer, which a slow check keeps longer than
-     * its row is in the feed.
-     */
     private Hits scan(int shard, Scan scan) {
-        var runs = resolved.of(shard);
-        var boundedScan = new BoundedScan<Hit>(scan.wanted);
-        long[] after = {runs.skip(Math.max(0, scan.from.major() - 1))};
-        boolean[] jumped = {true};
-        while (jumped[0]) {
-            jumped[0] = false;
-            archive.facts
-                    .stored()
-                    .scanNumbers(shard, Table.TIMEOUTS, FactKey.NONE, after[0], Long.MAX_VALUE, (key, value) -> {
-                        long number = FactKey.number(key);
-                        boolean looked = boundedScan.step(Rank.of(number), () -> {
-                            long position = FactKey.number(value);
-                            if (position <= archive.facts.cutoff().records()) {
-                                runs.add(after[0], number);
-                                return Optional.empty();
-                            }
-                            var file = archive.transfer(shard, position);
-                            boolean isResolved = file.movement() != Movement.WAITING;
-                            runs.add(after[0], isResolved ? number : number - 1);
-                            return Optional.of(new Hit(Rank.of(number), file))
-                                    .filter(_ -> !isResolved
-                                            && scan.wantedChecks.contains(checkOf(file, scan.checkedThrough)));
-                        });
-                        after[0] = runs.skip(number);
-                        jumped[0] = looked && after[0] > number;
-                        return looked && !jumped[0];
-                    });
-        }
-        return new Hits(boundedScan.items(), boundedScan.next());
+        var hits = new BoundedScan<Hit>(scan.wanted);
+        lists.scan(
+                shard,
+                new StopLists.Wanted(StopLists.Source.TIMEOUTS, "", Long.MAX_VALUE),
+                scan.from,
+                hits,
+                (rank, file) -> Optional.of(new Hit(rank, file))
+                        .filter(_ -> scan.wantedChecks.contains(checkOf(file, scan.checkedThrough))));
+        return new Hits(hits.items(), hits.next());
     }
 
     private static LateCheck checkOf(TransferFile file, long checkedThrough) {

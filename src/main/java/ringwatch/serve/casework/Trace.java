@@ -1,5 +1,6 @@
 package ringwatch.serve.casework;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ import ringwatch.base.model.Transfer;
  * @param complete false if some of the money went on beyond a bound, or may have from an exempt account or by a forgotten payment
  */
 public record Trace(List<Leg> legs, List<Leg> waiting, List<Rest> resting, boolean complete) {
+    public static final int USUAL_HOPS = 5;
+    public static final Duration USUAL_WINDOW = Duration.ofDays(7);
+
     public Trace {
         resting = resting.stream()
                 .filter(rest -> rest.amountMinor > 0)

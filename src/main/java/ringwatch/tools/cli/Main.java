@@ -47,6 +47,7 @@ import ringwatch.tools.generate.GenerateCommand;
             ImportCommand.class,
             SubmitCommand.class,
             OutcomesCommand.class,
+            WaitingCommand.class,
             TokenCommand.class,
             ProviderCommand.class,
             SignInCommand.class,

@@ -150,6 +150,7 @@ class ConsoleStrengthIT extends ConsoleStory {
                                 "high_risk_countries",
                                 "field_names",
                                 "duplicate_codes",
+                                "banks_resolve",
                                 "account_patterns",
                                 "submitters")
                         .contains(name))

@@ -34,8 +34,11 @@ import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
+import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.query.AccountLookup;
 import ringwatch.serve.query.Inquiries;
+import ringwatch.serve.query.Read;
+import ringwatch.serve.query.Results;
 import ringwatch.store.FactStore;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.Transfers;
@@ -87,12 +90,25 @@ final class Office {
     }
 
     Name timeout(String id, String payer, String payee, long timeMicros) {
+        return decided(id, payer, payee, timeMicros, List.of(Reason.TIMEOUT));
+    }
+
+    /** With an alert for each reason but a timeout. */
+    Name decided(String id, Reason... reasons) {
+        var transfer = decided(id, "A", "B", 1, List.of(reasons));
+        Stream.of(reasons).filter(reason -> reason != Reason.TIMEOUT).forEach(reason -> alert(transfer, reason, id, 1));
+        return transfer;
+    }
+
+    private Name decided(String id, String payer, String payee, long timeMicros, List<Reason> reasons) {
         var transfer = new Transfer(Name.of(id), Name.of(payer), Name.of(payee), 1, timeMicros, false, null);
         int shard = keys.shard(transfer.id());
-        var decided = new Change.Decided(++rows, new Row(transfer.id(), ++position, List.of(Reason.TIMEOUT), 1, 0));
+        var decided = new Change.Decided(++rows, new Row(transfer.id(), ++position, reasons, 1, 0));
         facts.write(Transfers.factsOf(shard, position, new Event.Live(transfer)));
         facts.write(RowSink.factsOf(shard, decided));
-        facts.write(List.of(Indexes.ofTimeout(shard, decided)));
+        if (!reasons.isEmpty()) {
+            facts.write(Indexes.ofStop(shard, decided, format));
+        }
         return transfer.id();
     }
 
@@ -233,6 +249,11 @@ final class Office {
     Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
         return await(done -> readers.timeouts.list(
                 reads, checks, _ -> true, checked(checkedThrough), moment(), limit, page -> done.accept(page.rows())));
+    }
+
+    Read<Results.Page<StoredTransfer>> waiting(String bank, long oldThrough, long after, int limit) {
+        var query = new Waiting.Query(bank, oldThrough, moment(), () -> false);
+        return await(done -> readers.waiting.page(reads, query, after, limit, done));
     }
 
     Inquiries.Moment moment() {

@@ -2,6 +2,8 @@ package ringwatch.serve.api;
 
 import java.util.Currency;
 import java.util.HexFormat;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
 import ringwatch.base.config.Lineage;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
@@ -9,19 +11,22 @@ import ringwatch.base.model.Name;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.BankAlerts;
 
-/** Tells each bank of the strong alerts on its own accounts, and of nothing that is another's. */
-final class BankAlertRoutes {
+/** Tells each bank of its payments that wait and of the strong alerts on its own accounts, and of nothing that is another's. */
+final class BankRoutes {
+    private static final int BYTES_PER_TRANSFER = 512;
+
     private final Service service;
     private final Currency currency;
     private final Paging alerts;
 
-    BankAlertRoutes(Service service, Currency currency, Lineage lineage) {
+    BankRoutes(Service service, Currency currency, Lineage lineage) {
         this.service = service;
         this.currency = currency;
         this.alerts = new Paging(lineage, Lineage.Fork::alerts);
     }
 
     void addTo(Routes routes) {
+        routes.add("GET", "/v1/waiting", Access.ANY_TOKEN, this::waiting);
         routes.add(
                 "GET",
                 "/v1/account-alerts",
@@ -31,6 +36,27 @@ final class BankAlertRoutes {
                                         .alertsOfBank(call.caller().name(), after, limit),
                                 this::view)
                         .handle(call));
+    }
+
+    private CompletionStage<Reply> waiting(Call call) {
+        Problem.requireFormat6(service.format(), "/v1/waiting");
+        int limit = Paging.limit(call);
+        call.reserve((long) limit * BYTES_PER_TRANSFER);
+        return call.read(
+                service.casework().waiting(call.bank(), Paging.after(call), limit),
+                () -> Cursors.bad("after", Paging.cursor(call)),
+                page -> {
+                    var mayResolve = BanksResolve.in(service.rules());
+                    return new Paging.Part<>(page.items(), Long.toString(page.next()), false).reply(stored -> json -> {
+                        var row = Objects.requireNonNull(stored.row());
+                        json.writeStringProperty(
+                                "id",
+                                row.id().toString().substring(call.idPrefix().length()));
+                        Views.transfer(stored, currency).write(json);
+                        new CaseViews(service, currency).deadline(row).write(json);
+                        json.writeBooleanProperty("left_to_bank", mayResolve.contains(row.decision()));
+                    });
+                });
     }
 
     private Json.Members view(BankAlerts.Item item) {
