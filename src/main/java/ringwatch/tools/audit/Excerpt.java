@@ -40,6 +40,11 @@ public final class Excerpt {
                 .toList();
     }
 
+    /** It must have all of the payer's parts. */
+    public boolean passesThrough(long position) {
+        return oracle.earliestPass(position + shift).isPresent();
+    }
+
     Optional<String> fault(long position, ShownAlert alert, long highestCited) {
         var evidence = alert.evidence(highestCited == 0 ? 0 : highestCited + shift);
         return oracle.fault(position + shift, isGraded && alert.weak() ? evidence.asWeak() : evidence);

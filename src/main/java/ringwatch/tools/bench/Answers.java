@@ -1,10 +1,12 @@
 package ringwatch.tools.bench;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Saved;
 import ringwatch.tools.audit.Reasons;
+import ringwatch.tools.generate.Leg;
 import ringwatch.tools.generate.Meridian;
 
 /**
@@ -78,6 +80,13 @@ final class Answers {
 
     int alerted(int turn) {
         return alerted[turn];
+    }
+
+    /** What this run sent at an index, or else what any other may have. */
+    List<Leg> possibleLegs(long liveIndex) {
+        return isDecided(schedule.turn(liveIndex))
+                ? List.of(meridian.liveLeg(liveIndex))
+                : meridian.liveLegsWithAndWithoutEvasion(liveIndex);
     }
 
     Saved saved(int turn) {

@@ -1,9 +1,12 @@
 package ringwatch.tools.bench;
 
 import java.util.List;
+import java.util.Optional;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
+import ringwatch.tools.audit.Records;
 import ringwatch.tools.generate.Meridian;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +29,12 @@ public record Banks(RingwatchClient client, List<JsonNode> tokens) implements Au
     static Name idAtHub(Meridian meridian, long liveIndex) {
         return Name.of(Meridian.banks().get(meridian.sendingBank(liveIndex)) + ":"
                 + meridian.live(liveIndex).id());
+    }
+
+    /** The transfer of a live index, whether its bank sent it or the admin. */
+    static Optional<Saved> find(Records records, Meridian meridian, long liveIndex) {
+        return records.transfer(idAtHub(meridian, liveIndex))
+                .or(() -> records.transfer(meridian.live(liveIndex).id()));
     }
 
     /** The id as it was sent, whoever sent it. */

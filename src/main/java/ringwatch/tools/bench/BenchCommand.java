@@ -251,13 +251,11 @@ public final class BenchCommand implements Callable<Integer> {
 
     private boolean isUsed(Records records, long firstBlock) {
         var meridian = workload.meridian();
-        var ids = LongStream.range(firstBlock, firstBlock + 16)
-                .map(block -> block * Meridian.BLOCK)
-                .mapToObj(index -> List.of(meridian.live(index).id(), Banks.idAtHub(meridian, index)))
-                .flatMap(List::stream)
+        var indexes = LongStream.range(firstBlock, firstBlock + 16)
+                .mapToObj(block -> block * Meridian.BLOCK)
                 .toList();
         var isUsed = new AtomicBoolean();
-        Records.checkEach(ids, id -> records.transfer(id).ifPresent(_ -> isUsed.set(true)));
+        Records.checkEach(indexes, index -> Banks.find(records, meridian, index).ifPresent(_ -> isUsed.set(true)));
         return isUsed.get();
     }
 

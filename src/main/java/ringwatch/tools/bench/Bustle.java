@@ -151,15 +151,9 @@ final class Bustle {
                         answers.meridian.historyIndexOf(id).stream().mapToObj(answers.meridian::historyLeg),
                         answers.meridian.liveIndexOf(id).stream()
                                 .boxed()
-                                .flatMap(index -> possibleLegs(index).stream()))
+                                .flatMap(index -> answers.possibleLegs(index).stream()))
                 .toList();
         return legs.size() == 1 ? Optional.of(legs.getFirst()) : Optional.empty();
-    }
-
-    private List<Leg> possibleLegs(long liveIndex) {
-        return answers.isDecided(answers.schedule.turn(liveIndex))
-                ? List.of(answers.meridian.liveLeg(liveIndex))
-                : answers.meridian.liveLegsWithAndWithoutEvasion(liveIndex);
     }
 
     private void gather() {
@@ -173,7 +167,7 @@ final class Bustle {
                 .forEach(index -> {
                     int turn = answers.schedule.turn(index);
                     long savedAt = answers.isDecided(turn) ? answers.position(turn) : PERHAPS_SAVED;
-                    possibleLegs(index).forEach(leg -> offer(savedAt, leg));
+                    answers.possibleLegs(index).forEach(leg -> offer(savedAt, leg));
                 });
     }
 

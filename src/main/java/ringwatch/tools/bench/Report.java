@@ -30,7 +30,12 @@ public record Report(
         Faults errors) {
     /** What was checked of the answers, warm-up included. */
     public record Checks(
-            PlantScores plants, Innocents innocents, int evidence, Approvals.Checked approvals, Faults wrong) {
+            PlantScores plants,
+            Innocents innocents,
+            int evidence,
+            Approvals.Checked approvals,
+            int passes,
+            Faults wrong) {
         Checks plus(Checks other) {
             return new Checks(
                     plants.plus(other.plants),
@@ -39,6 +44,7 @@ public record Report(
                     new Approvals.Checked(
                             approvals.sampled() + other.approvals.sampled(),
                             approvals.exhaustive() + other.approvals.exhaustive()),
+                    passes + other.passes,
                     wrong.plus(other.wrong));
         }
     }
@@ -137,8 +143,8 @@ public record Report(
         lines.addAll(checks.innocents.lines());
         lines.addAll(checks.plants.lines());
         lines.add(format(
-                "checked      the evidence of %,d alerts; %,d approvals by a separate search (%,d exhaustively)",
-                checks.evidence, checks.approvals.sampled(), checks.approvals.exhaustive()));
+                "checked      the evidence of %,d alerts; %,d approvals by a separate search (%,d exhaustively), and %,d for pass_through",
+                checks.evidence, checks.approvals.sampled(), checks.approvals.exhaustive(), checks.passes));
         lines.add(format("wrong        %,d answers", checks.wrong.count()));
         checks.wrong.examples().forEach(example -> lines.add("  wrong: " + example));
         errors.examples().forEach(example -> lines.add("  no decision: " + example));

@@ -72,7 +72,7 @@ public final class Trial {
         var following = CompletableFuture.runAsync(follower::run, OWN_THREAD);
         var seconds = watch(sender, sending, startNanos, refusedEarlier, progress);
         long owedAtEnd = 0;
-        var checks = new Report.Checks(new PlantScores(), new Innocents(), 0, Approvals.Checked.NONE, wrong);
+        var checks = new Report.Checks(new PlantScores(), new Innocents(), 0, Approvals.Checked.NONE, 0, wrong);
         try {
             var totals = records.settledTotals(SETTLE_PATIENCE);
             owedAtEnd = totals.owedChecks();
@@ -103,18 +103,24 @@ public final class Trial {
     private Report.Checks check(Rules rules, List<ShownAlert> sample, int approvals) {
         // The checks of approvals and of strength have the whole history.
         boolean forgetsEdges = records.forgetsEdges();
+        int searches = forgetsEdges ? 0 : approvals;
         var marking = new Marking(answers, rules, forgetsEdges, wrong);
         marking.checkAlertsMatchRows();
         marking.checkResends();
         var countries = answers.meridian.events(Part.HIGH_RISK).toList();
-        var bustle = new Bustle(answers, rules, forgetsEdges || approvals == 0 ? List.of() : sample);
+        var bustle = new Bustle(answers, rules, searches == 0 ? List.of() : sample);
         var evidence = EvidenceCheck.ofRecentAlerts(records, rules, countries, bustle::around);
         Records.checkEach(sample, alert -> evidence.fault(alert).ifPresent(wrong::add));
         return new Report.Checks(
                 marking.scorePlants(),
                 marking.countInnocents(),
                 sample.size() - evidence.unchecked(),
-                new Approvals(answers, forgetsEdges ? 0 : approvals).check(rules, wrong),
+                new Approvals(answers, searches).check(rules, wrong),
+                new PassedOn(
+                                answers,
+                                rules,
+                                Math.clamp((long) PassedOn.FOR_EACH_SEARCH * searches, 0, Integer.MAX_VALUE))
+                        .check(index -> Banks.find(records, answers.meridian, index), wrong),
                 wrong);
     }
 

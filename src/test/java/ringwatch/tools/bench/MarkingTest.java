@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.base.config.Blueprint;
 import ringwatch.base.model.Effect;
+import ringwatch.base.model.Event;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
+import ringwatch.base.model.Saved;
 import ringwatch.tools.audit.Faults;
 import ringwatch.tools.audit.Reasons;
 import ringwatch.tools.generate.Judged;
@@ -133,7 +137,7 @@ final class MarkingTest {
     @Test
     void theSeparateSearchFindsEveryWrongApproval() {
         var answers = answers(truth -> truth == 0 ? Reasons.bit(Reason.TIMEOUT) : 0, _ -> 0);
-        // Transfers of other runs could take a pass_through away, so no excerpt can show one.
+        // A pass_through has its own search.
         var wronglyApproved = answers.decided()
                 .filter(turn -> (TRUTH[turn] & ~Reasons.bit(Reason.PASS_THROUGH)) != 0)
                 .toArray();
@@ -147,6 +151,27 @@ final class MarkingTest {
         assertThat(wrong.count()).isEqualTo(wronglyApproved.length);
         assertThat(checked.exhaustive())
                 .isEqualTo(answers.decided().filter(turn -> TRUTH[turn] != 0).count());
+    }
+
+    /** This client sent the second block, and another the first. */
+    @Test
+    void everyMissedPassThroughIsFoundWhoeverSentItsParts() {
+        var second = new Schedule(1, Share.WHOLE, Meridian.BLOCK, 1, ofSeconds(0), ofSeconds(1));
+        var answers = new Answers(MERIDIAN, second);
+        IntStream.range(0, Meridian.BLOCK)
+                .forEach(turn -> answers.onRow(turn, JUDGED.position(Meridian.BLOCK + turn), 0));
+        var missed = answers.decided()
+                .filter(turn -> Reasons.has(TRUTH[Meridian.BLOCK + turn], Reason.PASS_THROUGH))
+                .mapToObj(turn -> answers.describe(turn) + " was approved despite [pass_through]")
+                .toList();
+
+        new PassedOn(answers, Rules.ofNewCluster(Blueprint.DEFAULT_CURRENCY), TRANSFERS)
+                .check(
+                        index -> Optional.of(new Saved(JUDGED.position(index), new Event.Live(MERIDIAN.live(index)))),
+                        wrong);
+
+        assertThat(missed).isNotEmpty().containsAll(wrong.examples());
+        assertThat(wrong.count()).isEqualTo(missed.size());
     }
 
     private Marking mark(Answers answers) {
