@@ -4,3 +4,59 @@
 
 Before we choose what to speed up: at full size and 60,000 a second, which phase of the load and of a transfer takes the time, how far is each from the hardware's limit, and why are the last ones last?
 And at what rate does the cluster give way, and where? One machine cannot say, since it has no tunnels, no hosts of differing speed, and no room for the data. So we need 33 + 6 machines and three clients, for about 35 minutes.
+
+## The first table
+
+`b670e946` held `meridian` at scale 1 from seed 31877, on 33 + 6 virtual machines of four cores and 16 GiB in three sites, with TLS, 40 banks' tokens and three clients. **Everything ran once.** The mean graph machine lost 0.14 of a core to steal.
+A patch wrote down the stages of every 64th transfer and every 16th entry. Each machine's counters were read every 5 s, and async-profiler ran on four graph nodes and all six members.
+
+**Under the default rules the cluster did not reach 60,000 a second** ([below](#pushed-to-its-limit)). So the transfers' rows are from 150 s at that rate with `release_clean_timeouts` off. That run timed out 0.57 percent, refused nothing, and gave no wrong answer in 45,514 plants and the evidence of 12,999 alerts. No approval was searched again.
+
+| Phase | Took | The limit | Half had finished | 90% | The last; or the slowest 1% | Up to the 90%, the time went on | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | --- | --- | --- |
+| **The load**, in seconds from its start | **981** | **85** | **844** | **859** | **979** | Computing 59%, sending 14, the disk 1, steal 3, idle 21 | A slower machine |
+| Accounts; nine loaders | 138 | 20 | 129 | 136 | 138 | Computing 66%, sending 7, steal 3, idle 23. For 80 s the nodes' rehearsal took half of the cores | Little between them |
+| Identifiers and flags | 90 | 20 | 227 | 227 | 228 | Computing 33%, sending 16, steal 4, idle 47: waiting for the log, whose leader sent 93 MB a second | Flags wait for all identifiers |
+| History | 523 | 85 | 745 | 751 | 751 | Computing 60%, sending 19, the disk 1, steal 4, idle 17 | One window paces all loaders |
+| Merging; 33 machines | 230 | 0 | 844 | 859 | 979 | Computing 67%, sending 7, the disk 4, steal 2, idle 20 | One machine began 41 s behind, and its host then took 1.1 cores. The other 32 idled for 85 s or more |
+| **A transfer** at the client, in ms | **60** | **17** | **60** | | **149** at the 99th | | |
+| At its node | 60, the mean | 15 | 54 | 84 | 134 at the 99th; 152 in the mean of that 1% | Waiting for the log 74%, for answers 13, for a batch 9, for a loop 3. Its check computes for under 1% | Rounds: 79% of them lost most in the check |
+| The way in, until its batch leaves | 5.0 | 0 | 4.8 | 8.1 | 13; 10 | Waiting for the node's next message to the leader | |
+| Saving | 13.6 | 5.1 | 12.6 | 17.6 | 30; 23 | Two periods of the log, in which it crosses the network five times | A starved feeder or node |
+| Writing, by machine, from when the first have the entry | 1.7 | 0.1 | 2.2 | 5.4 | 16 for the usual entry, and 200 for one in a hundred | Waiting for the entry 0.9 and for the writer 0.6, computing 1.0 | Two starved machines were last for 26% of entries. No notice waits for them |
+| Announcing, with the writing | 14.6 | 5.1 | 13.4 | 19.6 | 29; 18 | Two periods of the log | As for saving |
+| Waiting for a check loop | 2.4 | 0 | 0.9 | 6.0 | 21; 11 | Waiting for a core | Its node's steal or upkeep. A fifth of the slowest went to a helper |
+| The check's rounds after the notice | 10.9 | 0 | 5.0 | 30.7 | 71; 73 | Waiting for answers. The median check computes for 12 µs, and the mean one for 241 | More work: checks of over 70 ms waited 14 times at the median, and computed for 3 ms. One long wait explains 3% of them |
+| Recording the verdict | 13.2 | 5.1 | 12.2 | 17.2 | 28; 18 | Two periods of the log | As for saving |
+| The request and the reply: the two medians' difference | 6 | 2 | | | | The network, HTTP and the client | Not traced |
+| **Processor time** for a transfer, µs | **1,072**, and 1,534 with the tunnels | **300** | | | | Of a graph machine's four cores: computing 36%, sending 24 (18 of it in the tunnels), sleeping and waking 5, the disk 1, steal 4, idle 30 | |
+
+For machines, the shares are of all their cores' time, by the kernel's counts. *Sending* is what the machine spent outside our process, which is nearly all the tunnels, and our own sockets and TLS. A request's shares are of the mean of the quickest 90 percent.
+
+| Limit | How we counted it |
+| --- | --- |
+| The load | A graph node ends with 17 GB. Its tunnel carries about 200 MB a second, and its disk wrote 214 at best, so either needs about 85 s, side by side with all else. Reference data passes the log as 7.9 GB, or 40 s. Merging would need no time of its own if it kept up |
+| A transfer | Three trips through the log of [5.1 ms](a-trip-through-the-log.md#the-account), and the client's round trip of 2. Most searches could end during the first two trips |
+| Processor time | [The roofline](roofline.md), with the sockets that 33 machines need. It is an estimate. At 300 µs the 132 cores would carry over 300,000 a second beside their tunnels |
+
+So a transfer takes 3.5 times its limit in time and in processor time, and the load 11 times.
+
+| µs for a transfer | Checks | Their sockets | Front | HTTP | Writer | Background; disk | Collector | Upkeep and RocksDB | The log and its feed | The rest |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| | 368 | 195 | 159 | 73 | 54 | 60 | 32 | 42 | 29 | 60 |
+
+### Pushed to its limit
+
+| Ramp, in order | Gave way at | How |
+| --- | ---: | --- |
+| The first, under the default rules | 46,000 a second | A feeder's host took two of its cores. Within a second every graph node compiled on two cores, and 54,000 transfers timed out in 3 s. Admission then shed until we stopped the load two minutes later. It let 44,000 a second through beside one idle core on each machine, since its target of 41 to 58 ms had fallen below what a decision takes on these hosts |
+| The second, on warm code | 50,000 | Nothing compiled. At 180 timeouts a second their releases took 120 µs of each transfer, and a tenth of every front loop. So timeouts made more timeouts |
+| With `release_clean_timeouts` off, by 1,000 a second each second | 80,000 | Timeouts were 0.03% at 35,000, 0.10 at 55,000, 0.27 at 65,000 and 1.7 at 75,000. Beyond that it decided 74,000 a second and timed out 6%. The machines still idled for a fifth of their time, but threads waited for a core for longer than they ran |
+
+### What the table says to do
+
+- **The tail is the searches' rounds.** They are half of the timeouts by the nodes' own count, and an urgent question's trip grows from 4.1 ms at 33,000 a second to 7.3 at 60,000.
+- **Machines are busy with packets.** A graph node sends 4,500 a second and gets as many, and each costs about 120 µs of tunnel, kernel and TLS. Three in five are questions or answers.
+- **Trips through the log are whole periods.** A node's offers leave with its writer's report, so they leave just after an entry. From there, 10 ms of crossings, commit and writing round up to two periods of 6.1. A small saving anywhere therefore gains nothing, and a period of 4 ms gave three of them.
+- **Two costs belong to no stage.** With one arena, `malloc` takes 3.4 percent of a node, mostly for the buffer that the TLS library takes for each record. And G1 marks every 6 s, which with its pauses takes 3.7.
+- The load's tail is one machine, and its first 80 s were lost to the rehearsal.
