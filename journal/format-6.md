@@ -19,6 +19,8 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | A sixth seat in `Placement.seats`, and a log of four | [Going on after two faults](six-seats.md) | `ClusterConfig.firstNamed`, `Rebalance.Nodes.mayHaveSixSeats`, and that only `Placement.lost` empties a seat |
 | `Numbering.Kind.BRANCH` | Two branches' accounts are told apart | `Identification` |
 | `Grant.Role.SWITCH` | One token for all banks | `Misfit`, which keeps it out of the log |
+| `Grant.Role.ARCHIVER` | A token that only copies the log | `Misfit` |
+| `Archives.Note.Keyed`, `Archives.State.keyId`, `Label.plainThrough` | [Encrypted backups](encrypted-backups.md) | `Keying` makes no key before it |
 | The questions of `Timeouts` | [Releasing clean timeouts](releasing-clean-timeouts.md) | Its rule, which only format 6 can set |
 | `Fingerprint.origin` | Finding a payment by its message or instruction, and naming both in its final status | `Identification` |
 | `PaymentOutcome.message`, `PaymentOutcome.Kind.RETURN_REJECTED` | A return that is itself rejected | `OutcomeRequest`, `OutcomeRoutes` |
@@ -40,9 +42,7 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 
 | Work | Needs | Mind |
 | --- | --- | --- |
-| A role for the archiver | A constant of `Grant.Role` | `Guard` compares roles |
 | Faster questions | New message ids | `Mesh` trims components, but sends any kind, and does not look into packed bytes |
-| Sealed backups | A version of their own files | No format of the cluster. An old command must refuse them by name |
 
 ## How an addition is checked
 

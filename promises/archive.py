@@ -106,12 +106,13 @@ def _lose_all(machines: Machines, archiver: Archiver, backup: Future[None]) -> I
 
 def _restore(machines: Machines, archiver: Archiver) -> None:
     backup, archive = archiver.folder.with_name("backup"), f"--archive={archiver.folder}"
+    key = f"--key={machines.cluster / 'backup.key'}"
     for node in machines.nodes:
         disks.empty(machines.data(node))
-    machines.found("restored", [f"--restore={backup}", archive, "--on-hosts"])
+    machines.found("restored", [f"--restore={backup}", archive, key, "--on-hosts"])
 
     def restore(node: int) -> None:
-        machines.command("restore", f"--id={node}", f"--data={machines.data(node)}", archive, backup)
+        machines.command("restore", f"--id={node}", f"--data={machines.data(node)}", archive, key, backup)
 
     with ThreadPoolExecutor(len(machines.nodes)) as hosts:
         list(hosts.map(restore, machines.nodes))

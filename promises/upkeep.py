@@ -63,7 +63,7 @@ def a_backup_under_a_retention_restores(machines: Machines, keeper: Keeper) -> I
     _let_edges_expire(machines)
     rows, backup, restored = keeper.rows[:], machines.cluster.with_name("backup"), machines.cluster.with_name("new")
     machines.command("backup", backup)
-    machines.command("up", "--dir", restored, "--restore", backup)
+    machines.command("up", "--dir", restored, "--restore", backup, "--key", machines.cluster / "backup.key")
     try:
         yield from losses([*rows, {"id": f"H{HISTORY_ROWS - 1}", "history": True}], Target(restored), range(5))
     finally:

@@ -15,6 +15,7 @@ import ringwatch.serve.archive.ArchiveWriter;
 import ringwatch.serve.archive.Archiver;
 import ringwatch.serve.archive.MemoryShelf;
 import ringwatch.serve.archive.Request;
+import ringwatch.serve.shelf.Vault;
 
 /** The real archiver, in a process that can be killed, on a disk that can fill up. */
 final class SimulatedArchiver {
@@ -50,7 +51,8 @@ final class SimulatedArchiver {
         savedBeforeStart = cluster.witness.saved.size();
         try {
             var config = cluster.hosts.getFirst().config;
-            var writer = new ArchiveWriter(shelf, config.id().toString(), "archive-" + scheduler.now(), SEGMENT_BYTES);
+            var writer = new ArchiveWriter(
+                    shelf, Vault.NO_KEY, config.id().toString(), "archive-" + scheduler.now(), SEGMENT_BYTES);
             var process = new Start();
             running = process;
             new Archiver(process, writer, process, config.members(), process).start();

@@ -19,7 +19,6 @@ import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.Parcel;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.serve.Controls;
-import ringwatch.serve.archive.Shelf;
 import ringwatch.serve.backup.Backups;
 import ringwatch.serve.backup.Cursor;
 import ringwatch.serve.backup.Horizon;
@@ -28,6 +27,9 @@ import ringwatch.serve.backup.Replay;
 import ringwatch.serve.backup.Restore;
 import ringwatch.serve.backup.Snapshot;
 import ringwatch.serve.query.Read;
+import ringwatch.serve.shelf.FolderShelf;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.serve.shelf.Vault;
 import ringwatch.store.FactKey;
 
 /** Takes a backup as the command does: page by page, each through any node until one gives it. */
@@ -64,7 +66,7 @@ final class SimulatedBackup {
     }
 
     void writeTo(Path folder) throws Exception {
-        var _ = Backups.write(snapshot(), shards, folder);
+        var _ = Backups.write(snapshot(), shards, new FolderShelf(folder), Vault.NO_KEY);
     }
 
     ClusterConfig pastConfig() {
@@ -74,7 +76,7 @@ final class SimulatedBackup {
     /** A restore replays this on top of the backup. */
     Replay.Survey continueWith(Shelf shelf, long untilPosition) {
         try {
-            var survey = Replay.survey(snapshot(), shelf, untilPosition);
+            var survey = Replay.survey(snapshot(), shelf, Vault.NO_KEY, untilPosition);
             archive = shelf;
             end = survey.end();
             replayed = survey.shared();
@@ -114,7 +116,7 @@ final class SimulatedBackup {
                 if (archive == null || end == null) {
                     restore.layOut(host.id, host.drive.disk, host.drive.facts);
                 } else {
-                    restore.layOut(host.id, host.drive.disk, host.drive.facts, archive, end);
+                    restore.layOut(host.id, host.drive.disk, host.drive.facts, archive, Vault.NO_KEY, end);
                 }
             }
         } catch (IOException e) {

@@ -95,6 +95,7 @@ public final class ClusterFolder {
                         restoredFrom)
                 .withDeadline(blueprint.deadline());
         try {
+            var _ = addBackupKey(config.id());
             writeToken(token);
             if (blueprint.tls()) {
                 issueCertificates(config);
@@ -295,6 +296,28 @@ public final class ClusterFolder {
             settings = null;
         }
         return old.sealingKey() == null;
+    }
+
+    public Path backupKeyFile() {
+        return dir.resolve("backup.key");
+    }
+
+    /** There are none without the file. */
+    public BackupKeys backupKeys() throws IOException {
+        var file = backupKeyFile();
+        return Files.notExists(file) ? new BackupKeys(file, List.of()) : BackupKeys.read(file);
+    }
+
+    /** The file keeps those that it has, also another cluster's. The caller holds the {@link #lock}. */
+    public BackupKeys.Key addBackupKey(UUID cluster) throws IOException {
+        var more = backupKeys().withNewKeyFor(cluster);
+        write(more.file(), more.encode(), SECRET);
+        return more.keys().getLast();
+    }
+
+    /** The token that {@code archive} prefers to the admin's. */
+    public Path archiverTokenFile() {
+        return dir.resolve("archiver.token");
     }
 
     public FolderSecrets secrets() {

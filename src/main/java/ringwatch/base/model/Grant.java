@@ -23,7 +23,10 @@ public record Grant(
         ADMIN,
         /** It acts as whichever bank a request names. */
         @Since(6)
-        SWITCH;
+        SWITCH,
+        /** It copies the log, and says how far it has come. */
+        @Since(6)
+        ARCHIVER;
 
         /** Whether its holder works for the hub, and so sees all banks' transfers, and who did what. */
         public boolean isStaff() {

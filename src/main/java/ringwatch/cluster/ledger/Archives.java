@@ -83,6 +83,10 @@ public final class Archives {
         /** It goes on from a {@link Fork}. */
         @Since(6)
         record Remounted(String id) implements Note {}
+
+        /** Backups and archives use the key of this id from now on. Unless it {@code replaces}, it counts only as the first. */
+        @Since(6)
+        record Keyed(String keyId, boolean replaces) implements Note {}
     }
 
     /**
@@ -91,6 +95,7 @@ public final class Archives {
      * @param last the last entry
      * @param begun the entry before a backup that began lately. Before format 5, only if no archive was known then
      * @param backup the newest that is whole
+     * @param keyId of the backup key. Null while that is the one that the cluster was made with, or it has none
      */
     public record State(
             List<Archive> archives,
@@ -101,7 +106,8 @@ public final class Archives {
             long trimmedThrough,
             long bytes,
             List<Mark> marks,
-            @Since(6) List<Fork> forks) {
+            @Since(6) List<Fork> forks,
+            @Since(6) @Nullable String keyId) {
 
         public Optional<Archive> find(String id) {
             return archives.stream().filter(archive -> archive.id.equals(id)).findAny();
@@ -168,6 +174,7 @@ public final class Archives {
     private long micros;
     private @Nullable Moment begun;
     private @Nullable Moment backup;
+    private @Nullable String keyId;
     private long waivedThrough;
     private long trimmedThrough;
     private long bytes;
@@ -181,6 +188,7 @@ public final class Archives {
             micros = state.last.micros;
             begun = state.begun;
             backup = state.backup;
+            keyId = state.keyId;
             waivedThrough = state.waivedThrough;
             trimmedThrough = state.trimmedThrough;
             bytes = state.bytes;
@@ -197,7 +205,8 @@ public final class Archives {
                 trimmedThrough,
                 bytes,
                 List.copyOf(marks),
-                List.copyOf(forks));
+                List.copyOf(forks),
+                keyId);
     }
 
     /** Before the entry takes effect. */
@@ -244,6 +253,7 @@ public final class Archives {
                 forks.removeIf(fork -> fork.id.equals(id));
             }
             case Note.Remounted(var id) -> state().find(id).ifPresent(this::forkAt);
+            case Note.Keyed(var id, boolean replaces) -> keyId = replaces || keyId == null ? id : keyId;
         }
     }
 

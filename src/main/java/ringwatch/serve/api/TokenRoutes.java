@@ -166,7 +166,7 @@ final class TokenRoutes {
         try {
             return Grant.Role.valueOf(text.toUpperCase(Locale.ROOT));
         } catch (IllegalArgumentException _) {
-            throw new BadInput("role", text, "bank, switch, analyst or admin");
+            throw new BadInput("role", text, "bank, switch, analyst, archiver or admin");
         }
     }
 

@@ -4,18 +4,22 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.serve.shelf.Vault;
 
 /** Reads an archive's blocks in order, from the file that has a backup's last entry. The archive may still be growing. */
 public final class ArchiveReader {
     private final Shelf shelf;
+    private final Label.Found found;
     private final Label label;
     private final ArrayDeque<String> unread;
     private @Nullable Segment segment;
     private ReplicatedLog.@Nullable Entry last;
 
-    public ArchiveReader(Shelf shelf, String cluster, long backupIndex) throws IOException {
+    public ArchiveReader(Shelf shelf, Vault keys, String cluster, long backupIndex) throws IOException {
         this.shelf = shelf;
-        label = Label.readFrom(shelf);
+        found = Label.readFrom(shelf, keys);
+        label = found.label();
         if (!label.cluster().equals(cluster)) {
             throw otherHistory("it is of cluster " + label.cluster() + ", and the backup of cluster " + cluster);
         }
@@ -30,6 +34,11 @@ public final class ArchiveReader {
         unread = new ArrayDeque<>(names.subList(Math.max(0, earlier - 1), names.size()));
     }
 
+    /** Reads only the label, and fails unless these keys open it. */
+    public static boolean isEncrypted(Shelf shelf, Vault keys) throws IOException {
+        return Label.readFrom(shelf, keys).vault().encrypts();
+    }
+
     /** Null after the last. Throws if the next is missing, damaged or of another history. */
     public @Nullable Block next() throws IOException {
         var before = segment;
@@ -39,7 +48,7 @@ public final class ArchiveReader {
             if (before != null && readThrough() != Segment.afterIndexOf(name)) {
                 throw lacks(Segment.afterIndexOf(name));
             }
-            segment = new Segment(shelf, name);
+            segment = new Segment(shelf, name, found);
             return next();
         } else if (block == null) {
             if (label.lastIndex() > readThrough()) {

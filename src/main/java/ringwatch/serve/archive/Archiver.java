@@ -44,6 +44,9 @@ public final class Archiver {
         /** Its files may have been copied from another archive's, and it has taken an id of its own. */
         void onCopyFound();
 
+        /** About once a second, with what the ledger says. */
+        default void onStanding(Answer.Standing standing) {}
+
         /** It tries again by itself. */
         void onSetback(String cause);
 
@@ -140,6 +143,7 @@ public final class Archiver {
                 onOtherHistory("its log ends before the archive's entry " + last.index());
             } else {
                 sources.learn(standing.members());
+                listener.onStanding(standing);
                 onStanding(standing.archives());
             }
             var next = note == null && answer instanceof Answer.Standing standing && !isRefused && isOneHistory

@@ -1,9 +1,9 @@
 package ringwatch.serve.backup;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.Lineage;
-import ringwatch.base.files.Folders;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Digests;
 import ringwatch.base.wire.Formats;
@@ -30,78 +29,90 @@ import ringwatch.client.CallFailed;
 import ringwatch.client.RingwatchClient;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.ledger.FormatHistory;
+import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.serve.archive.Answer;
-import ringwatch.serve.archive.FolderShelf;
 import ringwatch.serve.archive.Request;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.serve.shelf.Vault;
 
-/** A finished backup in a folder. */
+/** A finished backup. */
 public final class Backup {
     public static final Sealed<Lineage> LINEAGE = new Sealed<>(Lineage.class, Manifest.FORMAT);
 
     /** Only the backup of a restored cluster has one. */
     private static final String LINEAGE_FILE = "lineage";
 
+    /** It only claims the shelf, and is never read. */
+    private static final String ID_FILE = "id";
+
     private static final int FEWEST_SHARDS_AT_ONCE = 4;
 
     private static final int NOTE_TRIES = 20;
     private static final long NOTE_RETRY_NANOS = Nanos.millis(250);
 
-    private final Path folder;
+    private final Shelf shelf;
+    private final Vault vault;
     private final Manifest manifest;
 
-    private Backup(Path folder, Manifest manifest) {
-        this.folder = folder;
+    private Backup(Shelf shelf, Vault vault, Manifest manifest) {
+        this.shelf = shelf;
+        this.vault = vault;
         this.manifest = manifest;
     }
 
-    /** Copies a running cluster into a new or empty folder, which only its owner can then read. */
-    public static Backup take(RingwatchClient cluster, Path folder)
+    /** Copies a running cluster onto a new or empty shelf, under the key that its ledger calls for. */
+    public static Backup take(RingwatchClient cluster, Shelf shelf, Function<LedgerState, Vault> keying)
             throws IOException, InterruptedException, ExecutionException {
         var snapshot = fetch(cluster, "/v1/backup?with_lineage=true&id=" + UUID.randomUUID(), Snapshot.SEALED);
         var lineage = fetch(cluster, "/v1/backup/lineage", LINEAGE);
-        return take(snapshot, lineage, cursor -> fetch(cluster, "/v1/backup/" + cursor.text(), Part.SEALED), folder);
+        return take(
+                snapshot,
+                lineage,
+                cursor -> fetch(cluster, "/v1/backup/" + cursor.text(), Part.SEALED),
+                shelf,
+                keying.apply(snapshot.ledger()));
     }
 
-    static Backup take(Snapshot snapshot, Lineage lineage, Function<Cursor, Part> parts, Path folder)
+    static Backup take(Snapshot snapshot, Lineage lineage, Function<Cursor, Part> parts, Shelf shelf, Vault vault)
             throws IOException, InterruptedException, ExecutionException {
         Formats.requireKnown(FormatHistory.formatOf(snapshot.ledger()), "The cluster");
-        var disk = new FolderShelf(folder);
-        claim(disk, snapshot.shards());
+        var id = UUID.randomUUID().toString();
+        claim(shelf, id);
         var horizon = Horizon.of(snapshot.ledger());
         long needed = snapshot.ledger().erasable().since();
         var order = inTurns(snapshot.ledger().placement().copies());
         var written = JobPool.run(
                 order.size(),
                 shardsAtOnce(snapshot),
-                turn -> new ShardFile(folder, order.get(turn))
+                turn -> new ShardFile(shelf, vault, id, order.get(turn))
                         .write(horizon, cursor -> whole(parts.apply(cursor), needed)));
         var digests = new ArrayList<byte[]>();
         for (int shard = 0; shard < order.size(); shard++) {
             digests.add(written.get(order.indexOf(shard)));
         }
         if (!lineage.equals(Lineage.NONE)) {
-            var bytes = LINEAGE.seal(lineage);
-            disk.replace(LINEAGE_FILE, bytes);
+            var bytes = vault.lock(LINEAGE.seal(lineage), LINEAGE_FILE);
+            shelf.replace(LINEAGE_FILE, bytes);
             digests.add(Digests.sha256().digest(bytes));
         }
-        var manifest = new Manifest(UUID.randomUUID().toString(), snapshot, digests);
-        disk.replace(Manifest.FILE, Manifest.SEALED.seal(manifest));
-        return open(folder);
+        var manifest = new Manifest(id, snapshot, digests);
+        shelf.replace(Manifest.FILE, vault.lock(Manifest.SEALED.seal(manifest), Manifest.FILE));
+        return open(shelf, vault);
     }
 
     /** Reads only the manifest. */
-    public static Backup open(Path folder) throws IOException {
-        var file = folder.resolve(Manifest.FILE);
-        if (Files.notExists(file)) {
-            throw new IOException(folder + " holds no backup, or one that was never finished: it has no manifest");
-        }
-        var what = "The backup " + folder;
+    public static Backup open(Shelf shelf, Vault keys) throws IOException {
+        var what = "The backup " + shelf.where();
         try {
-            var manifest = Manifest.SEALED
-                    .open(Files.readAllBytes(file))
-                    .orElseThrow(() -> new IOException("The backup is damaged: " + file + " fails its checksum"));
+            var stored = shelf.read(Manifest.FILE);
+            var manifest = keys.unlock(stored, Manifest.FILE, what)
+                    .flatMap(Manifest.SEALED::open)
+                    .orElseThrow(() -> damaged(shelf, Manifest.FILE + " fails its checksum"));
             Formats.requireKnown(FormatHistory.formatOf(manifest.snapshot().ledger()), what);
-            return new Backup(folder, manifest);
+            return new Backup(shelf, keys.thatOf(stored, what), manifest);
+        } catch (NoSuchFileException _) {
+            throw new IOException(
+                    shelf.where() + " holds no backup, or one that was never finished: it has no manifest");
         } catch (NewerFormat newer) {
             throw newer.of(what);
         }
@@ -148,11 +159,7 @@ public final class Backup {
         var _ = lineage();
         var sizes = JobPool.run(shards.length, shardsAtOnce(snapshot()), number -> {
             int shard = shards[number];
-            var file = file(shard);
-            if (!Arrays.equals(file.digest(), manifest.digests().get(shard))) {
-                throw file.damaged();
-            }
-            return Files.size(file.path());
+            return file(shard).verify(manifest.digests().get(shard));
         });
         return sizes.stream().mapToLong(Long::longValue).sum();
     }
@@ -175,16 +182,31 @@ public final class Backup {
         if (manifest.digests().size() == snapshot().shards()) {
             return Lineage.NONE;
         }
-        var file = folder.resolve(LINEAGE_FILE);
-        var bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-        if (!Arrays.equals(Digests.sha256().digest(bytes), manifest.digests().getLast())) {
-            throw new IOException("The backup is damaged: " + file + " is missing or fails its checksum");
+        try {
+            var bytes = shelf.read(LINEAGE_FILE);
+            if (!Arrays.equals(
+                    Digests.sha256().digest(bytes), manifest.digests().getLast())) {
+                throw damaged(shelf, LINEAGE_FILE + " fails its checksum");
+            }
+            return vault.unlock(bytes, LINEAGE_FILE, "The backup")
+                    .flatMap(LINEAGE::open)
+                    .orElseThrow();
+        } catch (NoSuchFileException _) {
+            throw damaged(shelf, LINEAGE_FILE + " is missing");
         }
-        return LINEAGE.open(bytes).orElseThrow();
+    }
+
+    /** With the key that it is encrypted under, if any. */
+    public Vault vault() {
+        return vault;
     }
 
     ShardFile file(int shard) {
-        return new ShardFile(folder, shard);
+        return new ShardFile(shelf, vault, manifest.id(), shard);
+    }
+
+    private static IOException damaged(Shelf shelf, String how) {
+        return new IOException("The backup is damaged: " + shelf.where() + "/" + how);
     }
 
     /** Each has one page under way. One for every two nodes spares live traffic, and grows with the cluster. */
@@ -214,17 +236,13 @@ public final class Backup {
     }
 
     /** Of two backups that find the folder empty, only one can create the first file. */
-    private static void claim(FolderShelf disk, int shards) throws IOException {
-        var folder = disk.folder();
-        var taken = folder + " is not an empty folder. Give each backup a new one";
-        if (Files.exists(folder) && !(Files.isDirectory(folder) && disk.list().isEmpty())) {
+    private static void claim(Shelf shelf, String id) throws IOException {
+        var taken = shelf.where() + " is not an empty folder. Give each backup a new one";
+        if (!shelf.prepare()) {
             throw new IOException(taken);
         }
-        Folders.createPrivate(folder);
         try {
-            for (int shard = 0; shard < shards; shard++) {
-                new ShardFile(folder, shard).create();
-            }
+            shelf.create(ID_FILE, (id + "\n").getBytes(StandardCharsets.UTF_8));
         } catch (FileAlreadyExistsException e) {
             throw new IOException(taken, e);
         }

@@ -7,7 +7,7 @@ import ringwatch.pipeline.write.Checkpoint;
 /**
  * Written last, so that a backup without it is known to be unfinished.
  *
- * @param digests the SHA-256 of each shard's file, and then that of the lineage, if there is one
+ * @param digests the SHA-256 of each shard's file, or no bytes if that is encrypted, and then that of the lineage, if there is one
  */
 record Manifest(String id, Snapshot snapshot, List<byte[]> digests) {
     /** Of the files, and of the calls that fetch them. */

@@ -3,6 +3,7 @@ package ringwatch.serve.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,13 +19,14 @@ import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.Placement;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.CheckpointFile;
-import ringwatch.serve.archive.FolderShelf;
+import ringwatch.serve.archive.ArchiveReader;
+import ringwatch.serve.shelf.Shelf;
 import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
 
-/** The folders that a cluster is restored from: a backup, and perhaps an archive to replay on top of it. */
-public record Origin(Backup backup, @Nullable Path archive) {
+/** What a cluster is restored from: a backup, and perhaps an archive to replay on top of it. */
+public record Origin(Backup backup, @Nullable Shelf archive) {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int MOST_NODES_AT_ONCE = 8;
     private static final int MOST_SHARDS_AT_ONCE = 4;
@@ -42,6 +44,18 @@ public record Origin(Backup backup, @Nullable Path archive) {
         static final Sealed<Plan> SEALED = new Sealed<>(Plan.class, 1);
     }
 
+    /** Fails unless the keys open the archive too, and names what is plain: nothing proves that the cluster wrote that. */
+    public List<String> unencrypted() throws IOException {
+        var plain = new ArrayList<String>();
+        if (!backup.vault().encrypts()) {
+            plain.add("backup");
+        }
+        if (archive != null && !ArchiveReader.isEncrypted(archive, backup.vault())) {
+            plain.add("archive");
+        }
+        return plain;
+    }
+
     /**
      * Makes a new cluster's folder, and gives the archive's survey. Damage is refused before anything is written, and the cluster
      * exists only once all its data does.
@@ -52,7 +66,7 @@ public record Origin(Backup backup, @Nullable Path archive) {
             ClusterFolder folder, Blueprint blueprint, long untilPosition, boolean onHosts)
             throws IOException, InterruptedException, ExecutionException {
         var snapshot = backup.snapshot();
-        var survey = archive == null ? null : Replay.survey(snapshot, new FolderShelf(archive), untilPosition);
+        var survey = archive == null ? null : Replay.survey(snapshot, archive, backup.vault(), untilPosition);
         backup.verify(IntStream.range(0, onHosts ? 0 : snapshot.shards()).toArray());
         try (var _ = folder.lock()) {
             var fork = survey == null ? Horizon.of(snapshot.ledger()) : survey.shared();
@@ -85,7 +99,7 @@ public record Origin(Backup backup, @Nullable Path archive) {
         } else if (end.untilPosition() != untilPosition) {
             return false;
         }
-        var survey = Replay.survey(backup.snapshot(), new FolderShelf(archive), untilPosition);
+        var survey = Replay.survey(backup.snapshot(), archive, backup.vault(), untilPosition);
         var restored = folder.config().lineage().forks().getLast();
         var offered = survey.shared();
         // The archive of an idle cluster grows too.
@@ -165,7 +179,7 @@ public record Origin(Backup backup, @Nullable Path archive) {
         try (var facts = FactFolder.open(graph.facts(), FACT_MEMORY_BYTES)) {
             return archive == null || end == null
                     ? restore.layOut(node, disk, facts)
-                    : restore.layOut(node, disk, facts, new FolderShelf(archive), end);
+                    : restore.layOut(node, disk, facts, archive, backup.vault(), end);
         }
     }
 

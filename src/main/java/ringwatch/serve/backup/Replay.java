@@ -19,7 +19,8 @@ import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.serve.archive.ArchiveReader;
 import ringwatch.serve.archive.Block;
-import ringwatch.serve.archive.Shelf;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.serve.shelf.Vault;
 
 /** Takes a backup's ledger on through the entries of an archive. Notices and verdicts are among them, so nothing is judged again. */
 public final class Replay {
@@ -53,25 +54,25 @@ public final class Replay {
     private int taken;
     private ReplicatedLog.@Nullable Entry last;
 
-    Replay(Snapshot snapshot, Shelf shelf, long untilPosition) throws IOException {
+    Replay(Snapshot snapshot, Shelf shelf, Vault keys, long untilPosition) throws IOException {
         if (snapshot.cluster() == null) {
             throw new IOException("No archive continues a backup that an earlier release took. Restore it alone");
         }
         this.backup = snapshot.ledger();
-        this.archive = new ArchiveReader(shelf, snapshot.cluster(), backup.index());
+        this.archive = new ArchiveReader(shelf, keys, snapshot.cluster(), backup.index());
         this.untilPosition = untilPosition;
         this.ending = new Ending(untilPosition);
         this.ledger = new Ledger(backup);
     }
 
     /** Reads and checks all that a restore needs of the archive, and writes nothing. */
-    public static Survey survey(Snapshot snapshot, Shelf archive, long untilPosition) throws IOException {
+    public static Survey survey(Snapshot snapshot, Shelf archive, Vault keys, long untilPosition) throws IOException {
         if (untilPosition < snapshot.ledger().lastPosition()) {
             throw new IOException(
                     "The backup reaches position " + snapshot.ledger().lastPosition() + ", which is past "
                             + untilPosition + ". Restore an earlier one");
         }
-        return new Replay(snapshot, archive, untilPosition).survey();
+        return new Replay(snapshot, archive, keys, untilPosition).survey();
     }
 
     /** Null once it has come to the end that a survey found. */

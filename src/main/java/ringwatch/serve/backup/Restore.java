@@ -18,7 +18,8 @@ import ringwatch.cluster.uplink.Uplink;
 import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.GraphWriter;
-import ringwatch.serve.archive.Shelf;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.serve.shelf.Vault;
 import ringwatch.store.Disk;
 import ringwatch.store.EdgeStore;
 import ringwatch.store.FactStore;
@@ -40,8 +41,9 @@ public record Restore(Snapshot snapshot, Parts parts, ClusterConfig config, Effo
     }
 
     /** The same, and then writes the archive's entries as the node's own writer would have. */
-    public Checkpoint layOut(int node, Disk disk, FactStore facts, Shelf archive, Replay.End end) throws IOException {
-        var replay = new Replay(snapshot, archive, end.untilPosition());
+    public Checkpoint layOut(int node, Disk disk, FactStore facts, Shelf archive, Vault keys, Replay.End end)
+            throws IOException {
+        var replay = new Replay(snapshot, archive, keys, end.untilPosition());
         var stores = load(node, disk, facts);
         var start = inherit(snapshot.ledger());
         var writer = new GraphWriter(node, stores, new Copies(), null, new Unheard());

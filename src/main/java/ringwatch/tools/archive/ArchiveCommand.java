@@ -1,7 +1,8 @@
 package ringwatch.tools.archive;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -15,17 +16,21 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Archives;
+import ringwatch.serve.archive.Answer;
 import ringwatch.serve.archive.ArchiveWriter;
 import ringwatch.serve.archive.Archiver;
-import ringwatch.serve.archive.FolderShelf;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.serve.shelf.Vault;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.ShelfName;
 
 /** {@code ringwatch archive}. */
 @Command(
         name = "archive",
-        description = "Copies the log to a folder as it grows. `up --restore BACKUP --archive TO` replays it.")
+        description =
+                "Copies the log to a folder as it grows, encrypted, with DIR/archiver.token if there is one. `up --restore BACKUP --archive TO` replays it.")
 public final class ArchiveCommand extends Printing implements Callable<Integer> {
     /** Shorter trouble, such as a change of leader, is not worth a line. */
     private static final long QUIET_NANOS = Nanos.seconds(3);
@@ -36,8 +41,12 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
     @Mixin
     private DirOption dir = new DirOption();
 
-    @Parameters(paramLabel = "TO", arity = "0..1", description = "A new or empty folder, or this cluster's archive.")
-    private @Nullable Path to;
+    @Parameters(
+            paramLabel = "TO",
+            arity = "0..1",
+            converter = ShelfName.class,
+            description = "A new or empty folder, or this cluster's archive.")
+    private @Nullable Shelf to;
 
     @Option(names = "--once", description = "Stop when all that was saved at the start is copied.")
     private boolean once;
@@ -64,29 +73,65 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
             }
             return 0;
         }
-        if (once) {
+        var tokenFile = Files.exists(folder.archiverTokenFile()) ? folder.archiverTokenFile() : folder.tokenFile();
+        if (once && tokenFile.equals(folder.tokenFile())) {
             var _ = dir.clientSettings();
         }
-        var shelf = new FolderShelf(to);
-        try (var _ = shelf.lock();
+        try (var _ = ArchiveWriter.lock(to);
                 var loop = new CommandLoop();
-                var nodes = new HttpCluster(folder, loop)) {
-            var writer = new ArchiveWriter(shelf, cluster, UUID.randomUUID().toString(), ArchiveWriter.SEGMENT_BYTES);
-            new Archiver(loop, writer, nodes, folder.members(), new Progress(loop)).start();
+                var nodes = new HttpCluster(folder, tokenFile, loop)) {
+            var progress = new Progress(loop, to.where(), new Keying(folder));
+            // A new archive waits to learn its key. An old one goes on under its own, even while the log has no leader.
+            var vault = to.list().isEmpty()
+                    ? progress.vaultFor(nodes.awaitStanding(progress::onSetback))
+                    : new Vault(folder.backupKeys(), null);
+            var writer =
+                    new ArchiveWriter(to, vault, cluster, UUID.randomUUID().toString(), ArchiveWriter.SEGMENT_BYTES);
+            progress.writer = writer;
+            new Archiver(loop, writer, nodes, folder.members(), progress).start();
             return loop.exitStatus.join();
         }
     }
 
     private final class Progress implements Archiver.Listener {
         private final CommandLoop loop;
+        private final String where;
+        private final Keying keying;
+        private @Nullable ArchiveWriter writer;
         private long movedNanos;
         private long warnsNanos;
+        private long warnsOfKeyNanos;
         private boolean hasWarned;
 
-        Progress(CommandLoop loop) {
+        Progress(CommandLoop loop, String where, Keying keying) {
             this.loop = loop;
+            this.where = where;
+            this.keying = keying;
             this.movedNanos = loop.nowNanos();
             this.warnsNanos = movedNanos + QUIET_NANOS;
+            this.warnsOfKeyNanos = movedNanos;
+        }
+
+        Vault vaultFor(Answer.Standing standing) {
+            return keying.vaultFor(standing.format(), standing.archives());
+        }
+
+        /** It takes the cluster's key as soon as the folder has it. To stop until then would lose what no key could bring back. */
+        @Override
+        public void onStanding(Answer.Standing standing) {
+            var own = Objects.requireNonNull(writer);
+            try {
+                if (own.encryptUnder(vaultFor(standing))) {
+                    say(
+                            "The archive is encrypted under the cluster's key from here on. What it has already stays as it is");
+                }
+            } catch (Failure | UncheckedIOException | IOException e) {
+                if (loop.nowNanos() - warnsOfKeyNanos >= 0) {
+                    warnsOfKeyNanos = loop.nowNanos() + REPEAT_NANOS;
+                    say("The archive goes on " + (own.isEncrypted() ? "under its old key: " : "unencrypted: ")
+                            + e.getMessage());
+                }
+            }
         }
 
         @Override
@@ -101,7 +146,7 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
 
         @Override
         public void onCaughtUp(Archives.Archive own, boolean continuesBackup, boolean continuesBegun) {
-            out().println("The archive in " + to + " has the log through "
+            out().println("The archive in " + where + " has the log through "
                     + Instant.EPOCH.plus(own.atMicros(), ChronoUnit.MICROS));
             say("`status` and --forget know this archive as " + own.name());
             if (!continuesBackup) {
@@ -116,7 +161,7 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
         @Override
         public void onCopyFound() {
             say(
-                    to
+                    where
                             + " was copied, moved, set back or last written by 0.2.0, and is now an archive of its own, with a new name."
                             + " The cluster also keeps its log for the old name. If no other folder goes on under that, run `archive --forget`");
         }

@@ -1,32 +1,55 @@
 package ringwatch.tools.cli;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.client.CallFailed;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.serve.backup.Backup;
 import ringwatch.serve.backup.Horizon;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.tools.archive.Keying;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.ShelfName;
 
-@Command(name = "backup", description = "Writes a consistent backup of a running cluster. `up --restore` reads it.")
+@Command(
+        name = "backup",
+        description = "Writes a consistent, encrypted backup of a running cluster. `up --restore` reads it.")
 final class BackupCommand extends Printing implements Callable<Integer> {
     @Mixin
     private DirOption dir = new DirOption();
 
-    @Parameters(paramLabel = "TO", description = "A new or empty folder.")
-    private Path to = Path.of("");
+    @Parameters(paramLabel = "TO", arity = "0..1", converter = ShelfName.class, description = "A new or empty folder.")
+    private @Nullable Shelf to;
+
+    @Option(
+            names = "--new-key",
+            description =
+                    "In place of TO: adds a key to DIR/backup.key, which later backups and archives are encrypted under.")
+    private boolean newKey;
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        if (newKey == (to != null)) {
+            throw mistake("Give either TO or --new-key");
+        }
+        var keying = new Keying(dir.folder());
         try (var client = dir.connect()) {
-            var backup = Backup.take(client, to);
+            if (to == null) {
+                out().println("The new key is " + keying.replace(client).id() + ". Give each archiver the new file.");
+                out().println(keying.advice());
+                return 0;
+            }
+            var backup = Backup.take(
+                    client, to, ledger -> keying.vaultFor(FormatHistory.formatOf(ledger), ledger.archives()));
             var horizon = Horizon.of(backup.snapshot().ledger());
             out().printf(
                             Locale.ROOT,
@@ -35,7 +58,11 @@ final class BackupCommand extends Printing implements Callable<Integer> {
                             horizon.rows(),
                             horizon.alerts(),
                             backup.verify(),
-                            to);
+                            to.where());
+            err().println(
+                            backup.vault().encrypts()
+                                    ? keying.advice()
+                                    : "It is not encrypted. Backups are, once you have run `upgrade --finish`.");
             try {
                 backup.reportTo(client);
             } catch (CallFailed | CompletionException e) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -13,21 +12,24 @@ import java.time.temporal.ChronoUnit;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.loop.Deadline;
-import ringwatch.serve.backup.Backup;
 import ringwatch.serve.backup.Origin;
 import ringwatch.serve.backup.Replay;
+import ringwatch.serve.shelf.Shelf;
 import ringwatch.tools.command.Failure;
+import ringwatch.tools.command.ShelfName;
 
 /** The options that {@code up} and {@code init} share. All are fixed once the cluster exists. */
 final class CreationOptions {
@@ -65,14 +67,19 @@ final class CreationOptions {
     @Option(
             names = "--restore",
             paramLabel = "BACKUP",
+            converter = ShelfName.class,
             description = "Start from a backup, whose currency and zone are kept.")
-    private @Nullable Path restore;
+    private @Nullable Shelf restore;
 
     @Option(
             names = "--archive",
             paramLabel = "TO",
+            converter = ShelfName.class,
             description = "With --restore: replay this archive of the log on top of the backup.")
-    private @Nullable Path archive;
+    private @Nullable Shelf archive;
+
+    @Mixin
+    private KeyOption key = new KeyOption();
 
     @Option(
             names = "--until",
@@ -86,9 +93,9 @@ final class CreationOptions {
         if (restore == null) {
             return folder.create(blueprint);
         }
-        var backup = Backup.open(restore);
-        var replayed = new Origin(backup, archive)
-                .restoreInto(folder, blueprint, requireNonNullElse(until, Replay.TO_THE_END), onHosts);
+        var origin = key.originOf(restore, archive, err);
+        var backup = origin.backup();
+        var replayed = origin.restoreInto(folder, blueprint, requireNonNullElse(until, Replay.TO_THE_END), onHosts);
         var ledger =
                 replayed.map(Replay.Survey::ledger).orElse(backup.snapshot().ledger());
         replayed.ifPresent(survey -> err.printf(
@@ -118,17 +125,22 @@ final class CreationOptions {
         if (restore == null && (archive != null || onHosts)) {
             return Optional.of((onHosts ? "--on-hosts" : "--archive") + " needs --restore");
         }
+        if (restore == null && key.file != null) {
+            return Optional.of("--key needs --restore");
+        }
         return until != null && archive == null ? Optional.of("--until needs --archive") : Optional.empty();
     }
 
     /** As {@code restore} takes them. */
     String originArguments() {
-        return restore + (archive == null ? "" : " --archive " + archive);
+        return Objects.requireNonNull(restore).where()
+                + (archive == null ? "" : " --archive " + archive.where())
+                + (key.file == null ? "" : " --key " + key.file);
     }
 
     Blueprint blueprint(List<String> hosts, boolean tls, int logOnly) throws IOException {
         if (restore != null) {
-            var snapshot = Backup.open(restore).snapshot();
+            var snapshot = key.open(restore).snapshot();
             currency = kept("--currency", currency, Currency.getInstance(snapshot.currency()));
             zone = kept("--zone", zone == null ? null : zone.normalized(), ZoneId.of(snapshot.zone()));
         }
@@ -148,7 +160,7 @@ final class CreationOptions {
     void requireSameAs(ClusterFolder folder) throws IOException {
         var config = folder.config();
         if (restore != null
-                && !new Origin(Backup.open(restore), archive)
+                && !new Origin(key.open(restore), archive)
                         .isThatOf(folder, requireNonNullElse(until, Replay.TO_THE_END))) {
             throw new Failure("A backup is restored only into a new cluster. Choose a new folder");
         }

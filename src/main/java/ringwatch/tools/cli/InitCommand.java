@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.base.config.Sites;
+import ringwatch.tools.archive.Keying;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
 
@@ -72,6 +73,7 @@ final class InitCommand extends Printing implements Callable<Integer> {
         out().println("Created " + folder.dir() + ".");
         HostSteps.print(folder, config.members(), onHosts ? creation.originArguments() : null, out());
         out().println("Clients need authority.pem and a token.");
+        out().println(new Keying(folder).advice());
         out().println(new Sites(config.members())
                 .warning()
                 .map(warning -> warning + " " + HOW_TO_NAME_SITES)

@@ -9,12 +9,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import ringwatch.serve.backup.Backup;
-import ringwatch.serve.backup.Origin;
+import ringwatch.serve.shelf.FolderShelf;
+import ringwatch.serve.shelf.Shelf;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.NodeClaim;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.ShelfName;
 
 @Command(name = "restore", description = "Writes one node's data on its own host, after `init --restore --on-hosts`.")
 final class RestoreCommand extends Printing implements Callable<Integer> {
@@ -24,11 +25,21 @@ final class RestoreCommand extends Printing implements Callable<Integer> {
     @Option(names = "--id", required = true, paramLabel = "I", description = "The node's number, from 0.")
     private int id;
 
-    @Parameters(paramLabel = "BACKUP", description = "The one that `init` had. Only this node's shards are read.")
-    private Path backup = Path.of("");
+    @Parameters(
+            paramLabel = "BACKUP",
+            converter = ShelfName.class,
+            description = "The one that `init` had. Only this node's shards are read.")
+    private Shelf backup = new FolderShelf(Path.of(""));
 
-    @Option(names = "--archive", paramLabel = "TO", description = "The one that `init` had, if any.")
-    private @Nullable Path archive;
+    @Option(
+            names = "--archive",
+            paramLabel = "TO",
+            converter = ShelfName.class,
+            description = "The one that `init` had, if any.")
+    private @Nullable Shelf archive;
+
+    @Mixin
+    private KeyOption key = new KeyOption();
 
     @Option(names = "--data", paramLabel = "PATH", description = "As for `node`, which then uses it too.")
     private @Nullable Path data;
@@ -39,7 +50,7 @@ final class RestoreCommand extends Printing implements Callable<Integer> {
         if (folder.added().contains(folder.member(id))) {
             throw new Failure("Node " + id + " was added after the restore, and gets its data from the others");
         }
-        var origin = new Origin(Backup.open(backup), archive);
+        var origin = key.originOf(backup, archive, err());
         var claim = new NodeClaim(folder, id);
         var dataFolder = data == null ? claim.data() : data.toAbsolutePath().normalize();
         try (var _ = claim.take(dataFolder)) {

@@ -35,7 +35,7 @@ final class TokenCommand extends Printing {
                             names = "--role",
                             required = true,
                             paramLabel = "ROLE",
-                            description = "bank, switch, analyst or admin.")
+                            description = "bank, switch, analyst, archiver or admin.")
                     Grant.Role role,
             @Option(names = "--name", required = true, paramLabel = "NAME", description = "Whose token it is.")
                     String name,

@@ -19,6 +19,7 @@ import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.base.net.Addresses;
+import ringwatch.tools.archive.Keying;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
@@ -71,6 +72,7 @@ final class UpCommand extends Printing implements Callable<Integer> {
             // Before the ports are fixed for good.
             blueprint.members().forEach(UpCommand::requireFreePorts);
             creation.create(folder, blueprint, false, err());
+            err().println(new Keying(folder).advice());
         }
         new LocalNodes(folder, err()).up(Duration.ofSeconds(waitSeconds));
         out().printf(

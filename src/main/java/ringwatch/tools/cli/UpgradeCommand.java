@@ -1,5 +1,7 @@
 package ringwatch.tools.cli;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.serve.api.FieldNames;
+import ringwatch.tools.archive.Keying;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
@@ -56,6 +59,14 @@ final class UpgradeCommand extends Printing implements Runnable {
                 out().println(
                                 "cluster.json now has a key for the sign-in provider's secret. Before you set one, copy that file to each node's host.");
             }
+            var keying = new Keying(dir.folder());
+            if (finish && keying.makeFirst(client)) {
+                out().println(
+                                "Backups are encrypted from now on, and so is each archive once its archiver has a copy of backup.key.");
+                out().println(keying.advice());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

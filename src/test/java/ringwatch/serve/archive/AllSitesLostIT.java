@@ -1,11 +1,14 @@
 package ringwatch.serve.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.contentOf;
 import static ringwatch.tools.cli.LocalCluster.metric;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,8 +17,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.config.BackupKeys;
 import ringwatch.base.config.Blueprint;
 import ringwatch.client.ClientSettings;
+import ringwatch.cluster.ledger.Archives;
+import ringwatch.serve.backup.Backup;
+import ringwatch.serve.shelf.FolderShelf;
+import ringwatch.serve.shelf.Vaults;
+import ringwatch.tools.cli.KeptKeys;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
 import tools.jackson.databind.JsonNode;
@@ -84,6 +93,46 @@ class AllSitesLostIT {
         }
     }
 
+    /** With a token that can do nothing else. */
+    private Path offSiteFolderOf(LocalCluster old) throws Exception {
+        var folder = Files.createDirectory(scratch.resolve("off-site"));
+        for (var name : List.of("cluster.json", "backup.key")) {
+            Files.copy(old.folder().dir().resolve(name), folder.resolve(name));
+        }
+        var own = old.run("token create", "--role", "archiver", "--name", "off-site")
+                .succeeded()
+                .out();
+        Files.writeString(folder.resolve("archiver.token"), own);
+        var client = old.client(ClientSettings.of(old.folder()).withToken(own.strip()));
+        assertThat(List.of("/v1/backup", "/v1/resolutions", "/v1/transfers/T1", "/v1/decisions", "/v1/tokens"))
+                .map(path -> client.get(path).join().status())
+                .containsOnly(403);
+        var id = old.folder().config().id().toString();
+        for (var note : List.of(
+                new Archives.Note.Dropped("any"), new Archives.Note.Keyed("mine", true), new Archives.Note.Waived(1))) {
+            assertThatThrownBy(() -> Backup.tell(client, id, note, _ -> true))
+                    .hasMessageContaining("the role archiver may only");
+        }
+        return folder;
+    }
+
+    private void replaceTheKey(LocalCluster old, Path offSite, LocalCluster.Running archiver) throws Exception {
+        old.run("backup", "--new-key").succeeded();
+        var second = old.spawnAlone("archive", "--dir", offSite, scratch.resolve("second"));
+        assertThat(second.finish().err()).contains("lacks the cluster's key");
+        old.await("its warning", () -> contentOf(archiver.err().toFile()).contains("goes on under its old key"));
+
+        Files.copy(old.folder().backupKeyFile(), KeptKeys.of(backup), StandardCopyOption.REPLACE_EXISTING);
+        Files.move(
+                Files.copy(KeptKeys.of(backup), offSite.resolve("draft")),
+                offSite.resolve("backup.key"),
+                StandardCopyOption.ATOMIC_MOVE);
+        var label = new FolderShelf(archive);
+        var first = BackupKeys.read(KeptKeys.of(backup)).keys().getFirst();
+        old.await(
+                "the new key", () -> catchThrowable(() -> ArchiveReader.isEncrypted(label, Vaults.of(first))) != null);
+    }
+
     private void loseEverythingUnderLoad() throws Exception {
         try (var old = LocalCluster.up(scratch.resolve("old"), 5)) {
             var sender = old.client(ClientSettings.of(old.folder()));
@@ -102,9 +151,11 @@ class AllSitesLostIT {
                     .succeeded()
                     .out()
                     .strip();
-            var successor = old.spawn("archive", archive);
+            var offSite = offSiteFolderOf(old);
+            var successor = old.spawnAlone("archive", "--dir", offSite, archive);
             old.await(
                     "its successor to catch up", () -> successor.out().toFile().length() > 0);
+            replaceTheKey(old, offSite, successor);
             int leader = old.leader();
             old.kill(leader);
             awaitMore(old, load);
@@ -159,7 +210,7 @@ class AllSitesLostIT {
                 .isNotEmpty()
                 .isEqualTo(alerts);
         assertThat(cluster.client().get("/v1/changes").join().json().path("items"))
-                .hasSize(2)
+                .hasSize(3)
                 .isEqualTo(changes);
         assertThat(cluster.client().page("decisions", cursor, 1).join().json().at("/items/0"))
                 .isEqualTo(List.copyOf(rows.values()).get(Math.min(mustBeKept.size(), 10_000)));

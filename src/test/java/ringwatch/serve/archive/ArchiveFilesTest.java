@@ -15,17 +15,21 @@ import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.wire.Sealed;
 import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.serve.shelf.FolderShelf;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.serve.shelf.Vault;
+import ringwatch.serve.shelf.Vaults;
 
 class ArchiveFilesTest {
     /** About three blocks. */
-    private static final int SEGMENT_BYTES = 80;
+    private static final int SEGMENT_BYTES = 280;
 
     private final MemoryShelf shelf = new MemoryShelf();
 
     @Test
     void aBlockThatIsTornAtAnyByteIsLeftOutAndThenWrittenAgain() throws IOException {
         for (int whole = 0; whole < 8; whole++) {
-            for (int kept = 0; kept < 40; kept++) {
+            for (int kept = 0; kept < 125; kept++) {
                 for (boolean restarts : List.of(true, false)) {
                     var torn = new MemoryShelf();
                     var writer = fill(writerOn(torn), 1, whole);
@@ -60,6 +64,60 @@ class ArchiveFilesTest {
                         .hasMessageContaining("is damaged: " + name + " fails its checksum");
             }
         }
+    }
+
+    @Test
+    void aPlainArchiveGoesOnUnderAKeyAndThenUnderAnother() throws IOException {
+        var both = Vaults.of(Vaults.FIRST_KEY, Vaults.SECOND_KEY);
+        var plain = fill(new ArchiveWriter(shelf, Vault.NO_KEY, "hub", "id", SEGMENT_BYTES), 1, 4);
+        assertThat(indexesOn(shelf, Vault.NO_KEY, 1)).isEqualTo(range(1, 4));
+
+        assertThat(plain.encryptUnder(Vaults.FIRST)).isTrue();
+        assertThat(plain.encryptUnder(Vault.NO_KEY)).isFalse();
+        fill(plain, 5, 6);
+        var restarted = fill(new ArchiveWriter(shelf, both, "hub", "id", SEGMENT_BYTES), 7, 8);
+        assertThat(indexesOn(shelf, Vaults.FIRST, 1)).isEqualTo(range(1, 8));
+        assertThat(restarted.encryptUnder(both)).isTrue();
+        fill(restarted, 9, 12);
+
+        assertThat(indexesOn(shelf, both, 1)).isEqualTo(range(1, 12));
+        for (var lacking : List.of(Vault.NO_KEY, Vaults.FIRST, Vaults.of(Vaults.SECOND_KEY))) {
+            assertThatThrownBy(() -> indexesOn(shelf, lacking, 1)).hasMessageContaining("is encrypted under the key");
+        }
+    }
+
+    @Test
+    void anArchiverWithoutTheKeyChangesNothing() throws IOException {
+        fill(writerOn(shelf), 1, 5);
+        var before = shelf.copy();
+
+        for (var lacking : List.of(Vault.NO_KEY, Vaults.of(Vaults.SECOND_KEY))) {
+            assertThatThrownBy(() -> new ArchiveWriter(shelf, lacking, "hub", "id", SEGMENT_BYTES))
+                    .hasMessageContaining(Vaults.FIRST_KEY.id());
+        }
+        assertThat(shelf.files).containsExactlyEntriesOf(before.files);
+    }
+
+    @Test
+    void plainBlocksCannotStandInForEncryptedOnesOrFollowThem() throws IOException {
+        fill(writerOn(shelf), 1, 3);
+        var forged = new MemoryShelf();
+        fill(new ArchiveWriter(forged, Vault.NO_KEY, "hub", "id", 1), 1, 4);
+
+        shelf.files.put(Segment.nameAfter(3), forged.read(Segment.nameAfter(3)));
+        assertThat(indexesOn(shelf, 1)).isEqualTo(range(1, 3));
+
+        shelf.files.put(Segment.nameAfter(0), forged.read(Segment.nameAfter(0)));
+        assertThatThrownBy(() -> indexesOn(shelf, 1)).hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void aFileUnderAnothersNameIsRefused() throws IOException {
+        fill(writerOn(shelf), 1, 12);
+
+        shelf.files.put(Segment.nameAfter(9), shelf.read(Segment.nameAfter(6)));
+
+        assertThatThrownBy(() -> indexesOn(shelf, 10)).hasMessageContaining("is damaged");
     }
 
     @Test
@@ -108,14 +166,15 @@ class ArchiveFilesTest {
     void anotherClustersArchiveIsNeitherWrittenNorRead() throws IOException {
         fill(writerOn(shelf), 1, 2);
 
-        assertThatThrownBy(() -> new ArchiveWriter(shelf, "other", "id", SEGMENT_BYTES))
+        assertThatThrownBy(() -> new ArchiveWriter(shelf, Vaults.FIRST, "other", "id", SEGMENT_BYTES))
                 .hasMessageContaining("another cluster");
-        assertThatThrownBy(() -> new ArchiveReader(shelf, "other", 1)).hasMessageContaining("another history");
+        assertThatThrownBy(() -> new ArchiveReader(shelf, Vaults.FIRST, "other", 1))
+                .hasMessageContaining("another history");
     }
 
     @Test
     void anArchiveOfALaterVersionIsRefusedByName() throws IOException {
-        shelf.replace(Label.FILE, new Sealed<>(Label.class, 2).seal(new Label("hub", "id", 0)));
+        shelf.replace(Label.FILE, new Sealed<>(Label.class, 2).seal(new Label("hub", "id", 0, 0)));
 
         assertThatThrownBy(() -> writerOn(shelf)).hasMessageEndingWith("not version 2");
     }
@@ -123,7 +182,7 @@ class ArchiveFilesTest {
     @Test
     void aRealFolderMustBeTheArchivesOwnAndStayThere(@TempDir Path scratch) throws IOException {
         var folder = new FolderShelf(scratch.resolve("to"));
-        try (var _ = folder.lock()) {
+        try (var _ = ArchiveWriter.lock(folder)) {
             var writer = fill(writerOn(folder), 1, 5);
             assertThat(indexesOn(folder, 1)).isEqualTo(range(1, 5));
 
@@ -131,7 +190,8 @@ class ArchiveFilesTest {
 
             assertThatThrownBy(() -> fill(writer, 6, 6)).hasMessageContaining("is gone");
         }
-        assertThatThrownBy(() -> new FolderShelf(scratch).lock()).hasMessageContaining("neither empty nor an archive");
+        assertThatThrownBy(() -> ArchiveWriter.lock(new FolderShelf(scratch)))
+                .hasMessageContaining("neither empty nor an archive");
     }
 
     /** As on another host. */
@@ -168,13 +228,13 @@ class ArchiveFilesTest {
 
     private static String idAfterRun(Path path, long index) throws IOException {
         var folder = new FolderShelf(path);
-        try (var _ = folder.lock()) {
+        try (var _ = ArchiveWriter.lock(folder)) {
             return fill(writerOn(folder), index, index).id();
         }
     }
 
     private static ArchiveWriter writerOn(Shelf shelf) throws IOException {
-        return new ArchiveWriter(shelf, "hub", "id", SEGMENT_BYTES);
+        return new ArchiveWriter(shelf, Vaults.FIRST, "hub", "id", SEGMENT_BYTES);
     }
 
     private static ArchiveWriter fill(ArchiveWriter writer, long from, long through) throws IOException {
@@ -186,7 +246,11 @@ class ArchiveFilesTest {
     }
 
     private static List<Long> indexesOn(Shelf shelf, long backupIndex) throws IOException {
-        var reader = new ArchiveReader(shelf, "hub", backupIndex);
+        return indexesOn(shelf, Vaults.FIRST, backupIndex);
+    }
+
+    private static List<Long> indexesOn(Shelf shelf, Vault keys, long backupIndex) throws IOException {
+        var reader = new ArchiveReader(shelf, keys, "hub", backupIndex);
         var indexes = new ArrayList<Long>();
         for (var block = reader.next(); block != null; block = reader.next()) {
             block.entries().forEach(entry -> indexes.add(entry.index()));

@@ -1,12 +1,18 @@
 package ringwatch.serve.archive;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import ringwatch.serve.shelf.Shelf;
 
 /** An archive's files in memory, on a disk that can fill up. */
 public final class MemoryShelf implements Shelf {
@@ -64,8 +70,40 @@ public final class MemoryShelf implements Shelf {
     }
 
     @Override
-    public byte[] read(String name) {
-        return Objects.requireNonNull(files.get(name)).clone();
+    public boolean prepare() {
+        return files.isEmpty();
+    }
+
+    @Override
+    public Closeable lock() {
+        return () -> {};
+    }
+
+    @Override
+    public byte[] read(String name) throws IOException {
+        if (!files.containsKey(name)) {
+            throw new NoSuchFileException(name);
+        }
+        return files.get(name).clone();
+    }
+
+    @Override
+    public InputStream open(String name) throws IOException {
+        return new ByteArrayInputStream(read(name));
+    }
+
+    @Override
+    public void write(String name, Content content) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        content.writeTo(bytes);
+        create(name, bytes.toByteArray());
+    }
+
+    @Override
+    public synchronized void create(String name, byte[] bytes) throws IOException {
+        if (files.putIfAbsent(name, bytes) != null) {
+            throw new FileAlreadyExistsException(name);
+        }
     }
 
     @Override

@@ -25,6 +25,9 @@ import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.serve.backup.Replay;
 import ringwatch.serve.backup.Restore;
 import ringwatch.serve.backup.Snapshot;
+import ringwatch.serve.shelf.FolderShelf;
+import ringwatch.serve.shelf.Shelf;
+import ringwatch.serve.shelf.Vaults;
 import ringwatch.store.disk.FactFolder;
 import ringwatch.store.disk.FolderDisk;
 import ringwatch.store.disk.GraphFolder;
@@ -49,7 +52,8 @@ final class ReplayBenchmark {
         long transfers = Long.parseLong(args[2]) * 1_000_000;
         var snapshot = write(shelf, new Meridian(Long.parseLong(args[1]), 1), transfers);
         long startNanos = System.nanoTime();
-        var end = Replay.survey(snapshot, shelf, Replay.TO_THE_END).end();
+        var end =
+                Replay.survey(snapshot, shelf, Vaults.FIRST, Replay.TO_THE_END).end();
         report("the survey", transfers, startNanos);
         for (var nodes : List.of(args).subList(3, args.length)) {
             var graph = new GraphFolder(folder.resolve("graph"));
@@ -60,7 +64,7 @@ final class ReplayBenchmark {
             var restore = new Restore(snapshot, (_, _) -> {}, config, new Restore.Effort(1, 256 << 20));
             startNanos = System.nanoTime();
             try (var facts = FactFolder.open(graph.facts(), 256 << 20)) {
-                restore.layOut(3, new FolderDisk(graph.edges(), 0), facts, shelf, end);
+                restore.layOut(3, new FolderDisk(graph.edges(), 0), facts, shelf, Vaults.FIRST, end);
             }
             report("one host of " + nodes, transfers, startNanos);
             FileUtils.deleteFully(graph.root());
@@ -68,7 +72,7 @@ final class ReplayBenchmark {
     }
 
     private static Snapshot write(Shelf shelf, Meridian meridian, long transfers) throws IOException {
-        var writer = new ArchiveWriter(shelf, OLD.id().toString(), "id", ArchiveWriter.SEGMENT_BYTES);
+        var writer = new ArchiveWriter(shelf, Vaults.FIRST, OLD.id().toString(), "id", ArchiveWriter.SEGMENT_BYTES);
         var first = new ReplicatedLog.Entry(1, 1, Envelope.seal(0, List.of()));
         var ledger = new Ledger(LedgerState.first(OLD));
         ledger.apply(Envelope.open(first));

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import ringwatch.cluster.ledger.Ledgers;
 import ringwatch.serve.archive.ArchiveWriter;
-import ringwatch.serve.archive.FolderShelf;
+import ringwatch.serve.shelf.FolderShelf;
+import ringwatch.serve.shelf.Vaults;
 
 class BackupFolderTest {
     private static final int NOBODY = 65_534;
@@ -51,7 +52,8 @@ class BackupFolderTest {
                     .satisfiesExactlyInAnyOrder(
                             failure -> assertThat(failure).isEqualTo("null"),
                             failure -> assertThat(failure).contains("is not an empty folder"));
-            assertThat(Backup.open(folder).verify()).isPositive();
+            assertThat(Backup.open(new FolderShelf(folder), Vaults.FIRST).verify())
+                    .isPositive();
         }
     }
 
@@ -81,7 +83,8 @@ class BackupFolderTest {
             var _ = (int) actAs.invokeExact(0);
         }
 
-        for (var file : List.of(backup.resolve("manifest"), backup.resolve("shard-0.gz"), archive.resolve("archive"))) {
+        for (var file :
+                List.of(backup.resolve("manifest"), backup.resolve("shard-0.enc"), archive.resolve("archive"))) {
             assertThat(modeOf(file.getParent()) + " " + modeOf(file)).matches("rwxrwxrwx rw-------|rwx------ .*");
         }
     }
@@ -100,12 +103,13 @@ class BackupFolderTest {
     private void fill(Path backup, Path archive) throws Exception {
         backUp(backup);
         var shelf = new FolderShelf(archive);
-        try (var _ = shelf.lock()) {
-            var _ = new ArchiveWriter(shelf, "hub", "id", ArchiveWriter.SEGMENT_BYTES);
+        try (var _ = ArchiveWriter.lock(shelf)) {
+            var _ = new ArchiveWriter(shelf, Vaults.FIRST, "hub", "id", ArchiveWriter.SEGMENT_BYTES);
         }
     }
 
     private void backUp(Path folder) throws Exception {
-        var _ = Backups.write(snapshot, List.of(List.of(new Part(null, List.of(), 0, null))), folder);
+        var _ = Backups.write(
+                snapshot, List.of(List.of(new Part(null, List.of(), 0, null))), new FolderShelf(folder), Vaults.FIRST);
     }
 }

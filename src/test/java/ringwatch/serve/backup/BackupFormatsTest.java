@@ -25,7 +25,7 @@ class BackupFormatsTest {
         ledger.apply(new Envelope.Opened(99, ledger.index() + 1, 1, 0, List.of(), 0));
         Files.write(folder.resolve(Manifest.FILE), manifest());
 
-        assertThatThrownBy(() -> Backup.open(folder))
+        assertThatThrownBy(() -> Backups.open(folder))
                 .hasMessageStartingWith("The backup " + folder + " is in format 99");
     }
 
@@ -33,7 +33,7 @@ class BackupFormatsTest {
     void theEarlierReleasesRefuseTodaysByItsVersion() throws IOException {
         Files.write(folder.resolve(Manifest.FILE), manifest());
 
-        assertThat(Backup.open(folder).snapshot().currency()).isEqualTo("EUR");
+        assertThat(Backups.open(folder).snapshot().currency()).isEqualTo("EUR");
         assertThatThrownBy(() -> new Sealed<>(Manifest.class, 5).open(manifest()))
                 .hasMessageEndingWith("not version 7");
     }

@@ -14,6 +14,7 @@ import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.config.Tokens;
 import ringwatch.client.ClientSettings;
+import ringwatch.tools.cli.KeptKeys;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
 import tools.jackson.databind.JsonNode;
@@ -68,7 +69,7 @@ class BackupIT {
             alerts = old.feed("alerts");
             cases = old.feed("cases");
         }
-        horizon = Horizon.of(Backup.open(backup).snapshot().ledger());
+        horizon = Horizon.of(Backups.open(backup).snapshot().ledger());
         assertThat(horizon.rows()).isBetween((long) decidedBefore, rows.size() - 1L);
     }
 
@@ -153,7 +154,7 @@ class BackupIT {
     void aRestoreKeepsNoEdgesInItsOwnMemory() throws Exception {
         long before = privateCopyKib();
 
-        new Origin(Backup.open(backup), null)
+        new Origin(Backups.open(backup), null)
                 .restoreInto(
                         new ClusterFolder(scratch.resolve("new")),
                         Blueprint.loopback(5, Blueprint.DEFAULT_BASE_PORT),
@@ -164,17 +165,24 @@ class BackupIT {
     }
 
     @Test
-    void aDamagedOrUnfinishedBackupLeavesNothingBehind() throws Exception {
+    void aWrongKeyOrADamagedOrUnfinishedBackupLeavesNothingBehind() throws Exception {
         var copy = Files.createDirectory(scratch.resolve("copy"));
         for (var file : backup.toFile().listFiles()) {
             Files.copy(file.toPath(), copy.resolve(file.getName()));
         }
         try (var cluster = new LocalCluster(scratch, 5)) {
             Object[] options = {"--base-port", cluster.basePort(), "--restore", copy};
+            assertThat(cluster.run("up", options).err()).contains("is encrypted under the key", "Give --key");
+            var other = new ClusterFolder(scratch.resolve("other"));
+            other.create(Blueprint.loopback(5, Blueprint.DEFAULT_BASE_PORT));
+            assertThat(cluster.run("up", "--restore", copy, "--key", other.backupKeyFile())
+                            .err())
+                    .contains("which is not in");
+            Files.copy(KeptKeys.of(backup), KeptKeys.of(copy));
             assertThat(cluster.run("up", "--restore", copy, "--currency", "EUR").err())
                     .contains("--currency CHF");
-            flipABit(copy.resolve("shard-7.gz"));
-            assertThat(cluster.run("up", options).err()).contains("shard-7.gz fails its checksum");
+            flipABit(copy.resolve("shard-7.enc"));
+            assertThat(cluster.run("up", options).err()).contains("shard-7.enc fails its checksum");
             flipABit(copy.resolve("manifest"));
             assertThat(cluster.run("up", options).err()).contains("manifest fails its checksum");
             Files.delete(copy.resolve("manifest"));

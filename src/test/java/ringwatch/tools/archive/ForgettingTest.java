@@ -31,6 +31,6 @@ class ForgettingTest {
 
     private static Archives.State state(Archive... archives) {
         return new Archives.State(
-                List.of(archives), new Archives.Moment(100, 0), null, null, 0, 10, 0, List.of(), List.of());
+                List.of(archives), new Archives.Moment(100, 0), null, null, 0, 10, 0, List.of(), List.of(), null);
     }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import ringwatch.base.config.Tokens;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
-import ringwatch.serve.backup.Backup;
+import ringwatch.serve.backup.Backups;
 import ringwatch.tools.command.NodeReport;
 import tools.jackson.databind.JsonNode;
 
@@ -255,7 +255,7 @@ class CommandsIT {
         }
         assertThat(get("/v1/me").path("role").asString()).isEqualTo("admin");
         cluster.run("backup", files.resolve("backup")).succeeded();
-        assertThat(Backup.open(files.resolve("backup")).snapshot().adminTokenHash())
+        assertThat(Backups.open(files.resolve("backup")).snapshot().adminTokenHash())
                 .isEqualTo(Tokens.hash(cluster.folder().adminToken()));
     }
 

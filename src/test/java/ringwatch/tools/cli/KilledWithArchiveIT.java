@@ -3,6 +3,7 @@ package ringwatch.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.tools.cli.StoredCluster.get;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,9 +40,29 @@ class KilledWithArchiveIT {
             cluster.restart();
 
             assertAnswersAsThen(cluster);
-            cluster.run("upgrade", "--finish").succeeded();
+            assertThat(cluster.run("backup", folder.resolve("before"))
+                            .succeeded()
+                            .err())
+                    .contains("not encrypted");
+            var elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+            for (var name : List.of("cluster.json", "admin.token")) {
+                Files.copy(cluster.folder().dir().resolve(name), elsewhere.resolve(name));
+            }
+            assertThat(cluster.run("upgrade", "--finish").succeeded().out()).contains("backup.key", "Keep a copy");
+            Files.copy(cluster.folder().backupKeyFile(), KeptKeys.of(folder.resolve("backup")));
+
+            cluster.spawnAlone("upgrade", "--finish", "--dir", elsewhere)
+                    .finish()
+                    .succeeded();
+            assertThat(elsewhere.resolve("backup.key")).as("a second key").doesNotExist();
+            var keyless = cluster.spawnAlone("archive", "--dir", elsewhere, folder.resolve("archive"), "--once");
+            assertThat(keyless.finish().succeeded().err()).contains("goes on unencrypted", "backup.key is missing");
+
             StoredCluster.submit(cluster, folder, "LATER,CY,MULE,5,\n");
-            cluster.run("archive", folder.resolve("archive"), "--once").succeeded();
+            assertThat(cluster.run("archive", folder.resolve("archive"), "--once")
+                            .succeeded()
+                            .err())
+                    .contains("is encrypted under the cluster's key from here on");
         }
         try (var restored = restore()) {
             assertThat(get(restored, "/v1/transfers/LATER").required("decision").asString())

@@ -155,6 +155,7 @@ public final class LocalCluster implements AutoCloseable {
             line.addAll(List.of("--deadline", Deadline.LONGEST.toString()));
         }
         Arrays.stream(arguments).map(String::valueOf).forEach(line::add);
+        KeptKeys.accompany(line, folder);
         return spawn(line);
     }
 

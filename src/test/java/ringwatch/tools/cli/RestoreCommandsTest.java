@@ -31,8 +31,9 @@ import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.Proposal;
 import ringwatch.pipeline.write.Checkpoint;
-import ringwatch.serve.backup.Backup;
+import ringwatch.serve.backup.Backups;
 import ringwatch.serve.backup.Origin;
+import ringwatch.serve.shelf.FolderShelf;
 import ringwatch.sim.Remains;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
@@ -199,7 +200,7 @@ class RestoreCommandsTest {
     }
 
     private boolean restore(int node, Path archive) throws Exception {
-        return new Origin(Backup.open(remains.backup()), archive)
+        return new Origin(Backups.open(remains.backup()), new FolderShelf(archive))
                 .restoreNode(folder(), node, folder().dataFolder(NODE));
     }
 

@@ -1,10 +1,13 @@
-package ringwatch.serve.archive;
+package ringwatch.serve.shelf;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -16,20 +19,24 @@ import java.util.Locale;
 import java.util.Set;
 import ringwatch.base.files.Folders;
 
-/** An archive's real folder. It opens each file anew, so it notices when the folder is deleted or unmounted. */
+/** A real folder. It opens each file anew, so it notices when the folder is deleted or unmounted. */
 public record FolderShelf(Path folder) implements Shelf {
     private static final String LOCK = "lock";
     private static final String DRAFT = "draft";
+    private static final int BUFFER_BYTES = 1 << 18;
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
-    /** Creates the folder if need be, and keeps other archivers out until it is closed or this process ends. Only its owner can read a new one. */
-    public Closeable lock() throws IOException {
-        var names = Files.exists(folder) ? list() : List.<String>of();
-        if (names.isEmpty()) {
+    @Override
+    public boolean prepare() throws IOException {
+        boolean isEmpty = Files.notExists(folder) || (Files.isDirectory(folder) && list().isEmpty());
+        if (isEmpty) {
             Folders.createPrivate(folder);
-        } else if (!names.contains(Label.FILE)) {
-            throw new IOException(folder + " is neither empty nor an archive. Give each archive a folder of its own");
         }
+        return isEmpty;
+    }
+
+    @Override
+    public Closeable lock() throws IOException {
         var file = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
         if (file.tryLock() == null) {
             file.close();
@@ -90,6 +97,26 @@ public record FolderShelf(Path folder) implements Shelf {
     @Override
     public byte[] read(String name) throws IOException {
         return Files.readAllBytes(folder.resolve(name));
+    }
+
+    @Override
+    public InputStream open(String name) throws IOException {
+        return Files.newInputStream(folder.resolve(name));
+    }
+
+    @Override
+    public void write(String name, Content content) throws IOException {
+        var path = Files.createFile(folder.resolve(name), Folders.privateIn(folder));
+        try (var out = new BufferedOutputStream(new FileOutputStream(path.toFile()), BUFFER_BYTES)) {
+            content.writeTo(out);
+        }
+        Folders.force(path);
+        Folders.force(folder);
+    }
+
+    @Override
+    public void create(String name, byte[] bytes) throws IOException {
+        write(name, out -> out.write(bytes));
     }
 
     @Override

@@ -1,9 +1,12 @@
-package ringwatch.serve.archive;
+package ringwatch.serve.shelf;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 
-/** Where an archive's files lie. */
+/** Where the files of one backup or archive lie. */
 public interface Shelf {
     /** For people. */
     String where();
@@ -31,7 +34,27 @@ public interface Shelf {
     /** Sorted. */
     List<String> list() throws IOException;
 
+    /** Creates the place if need be. Only its owner can read a new one. False if it has files. */
+    boolean prepare() throws IOException;
+
+    /** Keeps other archivers out until it is closed or this process ends. */
+    Closeable lock() throws IOException;
+
+    /** Throws a {@link java.nio.file.NoSuchFileException} if it is missing, as {@link #open} does. */
     byte[] read(String name) throws IOException;
+
+    InputStream open(String name) throws IOException;
+
+    /** What fills a file of any length. It may close the stream. */
+    interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
+    /** Makes a file and forces it to disk. A failure may leave any part of it. */
+    void write(String name, Content content) throws IOException;
+
+    /** Of several that create one name, all but one get a {@link java.nio.file.FileAlreadyExistsException}. */
+    void create(String name, byte[] bytes) throws IOException;
 
     /** Cuts a file off at the offset, adds the bytes and forces it to disk. At offset 0 it may be new. A failure may leave any part of them. */
     void append(String name, long offset, byte[] bytes) throws IOException;
