@@ -26,7 +26,7 @@ A patch wrote down the stages of every 64th transfer and every 16th entry. Each 
 | Writing, by machine, from when the first have the entry | 1.7 | 0.1 | 2.2 | 5.4 | 16 for the usual entry, and 200 for one in a hundred | Waiting for the entry 0.9 and for the writer 0.6, computing 1.0 | Two starved machines were last for 26% of entries. No notice waits for them |
 | Announcing, with the writing | 14.6 | 5.1 | 13.4 | 19.6 | 29; 18 | Two periods of the log | As for saving |
 | Waiting for a check loop | 2.4 | 0 | 0.9 | 6.0 | 21; 11 | Waiting for a core | Its node's steal or upkeep. A fifth of the slowest went to a helper |
-| The check's rounds after the notice | 10.9 | 0 | 5.0 | 30.7 | 71; 73 | Waiting for answers. The median check computes for 12 µs, and the mean one for 241 | More work: checks of over 70 ms waited 14 times at the median, and computed for 3 ms. One long wait explains 3% of them |
+| The check's rounds after the notice | 10.9 | 0 | 5.0 | 30.7 | 71; 73 | Waiting for answers. The median check computes for 12 µs, and the mean one for 241 | More work: checks of over 70 ms waited for 14 answers at the median, in about six rounds, and computed for 3 ms. One long wait explains 3% of them |
 | Recording the verdict | 13.2 | 5.1 | 12.2 | 17.2 | 28; 18 | Two periods of the log | As for saving |
 | The request and the reply: the two medians' difference | 6 | 2 | | | | The network, HTTP and the client | Not traced |
 | **Processor time** for a transfer, µs | **1,072**, and 1,534 with the tunnels | **300** | | | | Of a graph machine's four cores: computing 36%, sending 24 (18 of it in the tunnels), sleeping and waking 5, the disk 1, steal 4, idle 30 | |
@@ -60,3 +60,8 @@ So a transfer takes 3.5 times its limit in time and in processor time, and the l
 - **Trips through the log are whole periods.** A node's offers leave with its writer's report, so they leave just after an entry. From there, 10 ms of crossings, commit and writing round up to two periods of 6.1. A small saving anywhere therefore gains nothing, and a period of 4 ms gave three of them.
 - **Two costs belong to no stage.** With one arena, `malloc` takes 3.4 percent of a node, mostly for the buffer that the TLS library takes for each record. And G1 marks every 6 s, which with its pauses takes 3.7.
 - The load's tail is one machine, and its first 80 s were lost to the rehearsal.
+
+## The second question
+
+Those two costs, the tunnels and the kernel's scheduling show only on such machines, with a cache of facts that an import has filled. So which of these saves processor time there: Java's own TLS, huge pages for `malloc`, more room for G1's old generation, the feed without compression, and the kernel's own time slices?
+Each setting goes to half of the graph nodes of one cluster, so that all meet the same traffic. And do the cures of releases and of admission hold at 60,000 a second? Half of the data fills the caches, and loads in half the time. The feed and the questions need all 33 + 6 machines.

@@ -153,11 +153,17 @@ public final class ListKeeper {
         next.ifPresent(list -> {
             // One that the cache sheds is not tried again before the next survey.
             chosen = chosen.stream().filter(other -> !other.equals(list)).toList();
-            var one = new Kept(list, new CachedList(list.account, list.direction, memory, cache.limits.sealedEdges()));
+            var one = new Kept(list, new CachedList(list.account, list.direction, memory, sealedEdges(list)));
             kept.add(one);
             var notice = cache.startFollowing(list, one.copy);
             notice.background().accept(reads -> load(one, notice, new byte[0], reads));
         });
+    }
+
+    /** Up to a third fewer than the limit. All nodes follow the same edges, and would otherwise merge a large list in the same second. */
+    private int sealedEdges(LargeList list) {
+        int most = cache.limits.sealedEdges();
+        return most - Math.floorMod(HashCommon.murmurHash3(list.account ^ seed), most / 3 + 1);
     }
 
     private void load(Kept one, ListCache.Notice notice, byte[] from, Reads reads) {
