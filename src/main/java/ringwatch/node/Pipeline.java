@@ -95,7 +95,7 @@ final class Pipeline {
 
     private void answerOwn(Rows rows) {
         for (int i = 0; i < rows.size(); i++) {
-            if (parts.dispatcher.onDecided(rows.position(i), rows.reasons(i))) {
+            if (parts.dispatcher.onDecided(rows.position(i), rows.timedOut(i))) {
                 parts.ingest.onDecided(rows.get(i).row());
             }
         }

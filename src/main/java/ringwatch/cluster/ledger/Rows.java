@@ -112,7 +112,11 @@ public final class Rows implements Change {
         return (reasons.getInt(i) & bitOf(Reason.TIMEOUT)) != 0;
     }
 
+    /** Nearly all rows have no strong reason, and every node asks this of each. */
     public Decision decision(int i) {
+        if (strong(reasons.getInt(i)) == 0) {
+            return Decision.APPROVE;
+        }
         var strong = reasonsOf(strong(reasons.getInt(i)));
         return Row.dependsOnRules(strong) ? get(i).row().decision() : Row.usualDecision(strong);
     }

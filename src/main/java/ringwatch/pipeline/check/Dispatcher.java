@@ -177,12 +177,12 @@ public final class Dispatcher implements Outbox.Owner, Worker.Listener {
     }
 
     /** Returns whether the transfer is this node's. */
-    public boolean onDecided(long position, List<Reason> reasons) {
+    public boolean onDecided(long position, boolean timedOut) {
         var timeline = own.remove(position);
         if (timeline == null) {
             return false;
         }
-        if (reasons.contains(Reason.TIMEOUT) && (timeline.hasEnded(Stage.CHECK) || !timeline.isJudged)) {
+        if (timedOut && (timeline.hasEnded(Stage.CHECK) || !timeline.isJudged)) {
             observer.onTimedOut(Timeline.Cause.LOG); // The leader's backstop came before this node's word.
         }
         timeline.end(Stage.RECORD, loop.nowNanos());

@@ -6,7 +6,6 @@ import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Decision;
-import ringwatch.base.model.Reason;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Rows;
 
@@ -76,7 +75,7 @@ public final class Pulse {
         int runStart = 0;
         for (int i = 0; i < rows.size(); i++) {
             decisions[rows.decision(i).ordinal()]++;
-            timeouts += rows.reasons(i).contains(Reason.TIMEOUT) ? 1 : 0;
+            timeouts += rows.timedOut(i) ? 1 : 0;
             long savedAt = saveTimes.microsOf(rows.position(i));
             long micros = savedAt == SaveTimes.UNKNOWN
                     ? savedAt

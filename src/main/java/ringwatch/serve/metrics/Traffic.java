@@ -122,12 +122,12 @@ public final class Traffic {
     private void count(Rows rows) {
         int approved = 0;
         for (int i = 0; i < rows.size(); i++) {
-            var found = rows.reasons(i);
-            if (found.isEmpty()) {
+            var decision = rows.decision(i);
+            if (decision == Decision.APPROVE) {
                 approved++;
             } else {
-                decisions.add(rows.decision(i));
-                found.forEach(reasons::add);
+                decisions.add(decision);
+                rows.reasons(i).forEach(reasons::add);
             }
         }
         decisions.add(Decision.APPROVE, approved);
