@@ -1,5 +1,7 @@
 package ringwatch.serve.casework;
 
+import ringwatch.base.model.Payments;
+import static ringwatch.base.model.Payments.sum;
 import static ringwatch.serve.casework.Sentence.count;
 import static ringwatch.serve.casework.Sentence.span;
 
@@ -66,9 +68,7 @@ record PassExplanation() implements Explanation.Graded {
                 .toList();
         var in = own(exhibit, Transfer::payee);
         if (further.isEmpty()) {
-            int payers = distinct(in, Transfer::payer);
-            return payers >= Rules.FUNNELS_PAYERS
-                            && payers >= 2 * distinct(own(exhibit, Transfer::payer), Transfer::payee)
+            return Payments.isFunnel(in, own(exhibit, Transfer::payer))
                     ? "the money of many payers went to few payees"
                     : "it went to a high-risk country";
         }
@@ -92,7 +92,5 @@ record PassExplanation() implements Explanation.Graded {
         return (int) legs.stream().map(end).distinct().count();
     }
 
-    private static BigInteger sum(List<Transfer> legs) {
-        return legs.stream().map(leg -> BigInteger.valueOf(leg.amountMinor())).reduce(BigInteger.ZERO, BigInteger::add);
-    }
+    
 }

@@ -69,7 +69,7 @@ public final class AccountLookup {
     /** An account of which nothing was saved gives a view with no row, flags or identifiers. */
     public void find(Name account, long position, Reads reads, Consumer<AccountView> then) {
         reads.ask(keys.shard(account), new StateOf(account, position), state -> {
-            var row = state.rows().isEmpty() ? null : state.rows().getFirst();
+            var row = state.row();
             var identifiers = new ArrayList<Name>();
             Runnable done = () -> then.accept(new AccountView(account, row, flagsOf(state), List.copyOf(identifiers)));
             if (row == null || row.customer() == null) {

@@ -13,9 +13,15 @@ public record AccountState(
         FlagState mule,
         FlagState exempt,
         @Since(6) boolean trusted) {
+    /** The row at the span's end. */
+    public Event.@Nullable Account row() {
+        return rows.isEmpty() ? null : rows.getFirst();
+    }
+
     /** The customer at the span's end. */
     public @Nullable Name customer() {
-        return rows.isEmpty() ? null : rows.getFirst().customer();
+        var row = row();
+        return row == null ? null : row.customer();
     }
 
     public List<Name> customers() {

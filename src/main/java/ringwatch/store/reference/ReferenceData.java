@@ -153,8 +153,7 @@ public final class ReferenceData {
     }
 
     public Event.@Nullable Account row(Name account, long position) {
-        var rows = account(account, Span.at(position)).rows();
-        return rows.isEmpty() ? null : rows.getFirst();
+        return account(account, Span.at(position)).row();
     }
 
     public boolean isExempt(Name account, long position) {

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.pass;
 
+import ringwatch.base.model.Payments;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Comparator;
@@ -42,19 +43,16 @@ record Part(Transfer transfer, long position, boolean isUndone, boolean isImport
                         || parts.stream().noneMatch(other -> part.asTwin().givesWayTo(other.asTwin())));
     }
 
-    /** Dozens of the largest amounts do not fit a long. */
+    static List<Transfer> transfers(Collection<Part> parts) {
+        return parts.stream().map(Part::transfer).toList();
+    }
+
     static BigInteger sum(Collection<Part> parts) {
-        var sum = BigInteger.ZERO;
-        for (var part : parts) {
-            sum = sum.add(BigInteger.valueOf(part.transfer.amountMinor()));
-        }
-        return sum;
+        return Payments.sum(transfers(parts));
     }
 
     static BigInteger sumOfEdges(Collection<Edge> edges) {
-        return edges.stream()
-                .map(edge -> BigInteger.valueOf(edge.amountMinor()))
-                .reduce(BigInteger.ZERO, BigInteger::add);
+        return Payments.sum(edges.stream().mapToLong(Edge::amountMinor));
     }
 
     long time() {

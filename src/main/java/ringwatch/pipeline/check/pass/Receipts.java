@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.pass;
 
+import ringwatch.pipeline.check.grade.Description;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
@@ -33,7 +34,7 @@ record Receipts(Name account, long minAmount, long minTime, long maxTime, long f
     }
 
     Found in(Keys keys, Edges edges, ReferenceData reference) {
-        var state = reference.account(account, ringwatch.store.reference.Span.at(position));
+        var description = Description.of(account, position, reference);
         var band =
                 new Edges.Band(keys.key(account), Direction.IN, minAmount, Transfer.MAX_AMOUNT_MINOR, minTime, maxTime);
         return new Found(
@@ -41,7 +42,6 @@ record Receipts(Name account, long minAmount, long minTime, long maxTime, long f
                         ? List.of()
                         : edges.select(
                                 new Selection(band, Selection.Order.ANY, Parts.MOST + 1, forgottenThrough), position),
-                state.exempt().set(),
-                state.rows().isEmpty() ? null : state.rows().getFirst().country());
+                description.exempt(), description.country());
     }
 }

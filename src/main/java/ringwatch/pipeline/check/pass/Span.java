@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.pass;
 
+import ringwatch.base.model.Payments;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Collections;
@@ -33,10 +34,7 @@ record Span(List<Part> in, List<Part> out, BigInteger income, BigInteger toPayee
     }
 
     boolean isFunnel() {
-        var payers = byPayer();
-        return payers.size() >= Rules.FUNNELS_PAYERS
-                && payers.size() >= 2 * out.stream().map(Part::payee).distinct().count()
-                && times(Part.sum(ofLargestPayer()), 2).compareTo(income) <= 0;
+        return Payments.isFunnel(Part.transfers(in), Part.transfers(out));
     }
 
     /** The latest part from the largest payer. */

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import ringwatch.pipeline.check.grade.Description;
 import static ringwatch.store.Edges.Slice.STRIDE;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -250,7 +251,7 @@ final class Reader {
                 });
     }
 
-    void describe(List<Name> accounts, Consumer<List<ShardQuestions.Description>> then) {
+    void describe(List<Name> accounts, Consumer<List<Description>> then) {
         reads.askAll(accounts, keys::shard, account -> new ShardQuestions.Describe(account, position), then);
     }
 

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import ringwatch.pipeline.check.grade.Description;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapBudget;
@@ -39,7 +40,7 @@ final class ShardQuestions {
         }
     }
 
-    record Description(boolean exempt, @Nullable String country) {}
+    
 
     private final Keys keys;
     private final Edges edges;
@@ -71,7 +72,7 @@ final class ShardQuestions {
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
         Standing.serve(answers, keys, facts, transfers);
         answers.serve(TransferAt.class, Transfer.class, (shard, question) -> transfers.at(shard, question.position));
-        answers.serve(Describe.class, Description.class, (_, question) -> describe(question));
+        answers.serve(Describe.class, Description.class, (_, question) -> Description.of(question.account, question.position, reference));
         answers.serve(
                 ExemptAmong.class,
                 long[].class,
@@ -113,10 +114,5 @@ final class ShardQuestions {
         return !reference.exemptAccounts(key, position).isEmpty();
     }
 
-    private Description describe(Describe question) {
-        var state = reference.account(question.account, Span.at(question.position));
-        return new Description(
-                state.exempt().set(),
-                state.rows().isEmpty() ? null : state.rows().getFirst().country());
-    }
+    
 }
