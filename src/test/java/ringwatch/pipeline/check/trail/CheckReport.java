@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,6 +17,12 @@ final class CheckReport {
     record Outcome(Reason check, String finding, String lastWait, int rounds, double millis, Meter meter) {
         static Outcome of(Reason check, String finding, Meter meter, double arrivedAt) {
             return new Outcome(check, finding, meter.cause, meter.rounds, meter.now() - arrivedAt, meter);
+        }
+
+        String workClass() {
+            int probes = meter.probes;
+            var size = probes == 0 ? "" : probes <= 3 ? " A to 3" : probes <= 15 ? " B to 15" : probes <= 100 ? " C to 100" : " D more";
+            return check + " " + finding + size;
         }
 
         String kind() {
@@ -51,10 +58,33 @@ final class CheckReport {
         print(
                 "ring, none in one round",
                 only(one -> one.check == Reason.RING && one.meter.probes <= 3 && one.finding.equals("none")));
+        printClasses();
         for (double share : new double[] {0.01, 0.003, 0.001}) {
             printTail("slowest", share, Outcome::millis);
             printTail("most rounds", share, Outcome::rounds);
         }
+    }
+
+    /** Where the work goes: each figure is a class's sum, for each transfer of all. */
+    private void printClasses() {
+        var classes = transfers.stream()
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(Outcome::workClass, TreeMap::new, Collectors.toList()));
+        classes.forEach((name, all) -> {
+            var kinds = new TreeMap<String, Integer>();
+            all.forEach(one -> one.meter.byKind.forEach((kind, count) -> kinds.merge(kind, count, Integer::sum)));
+            System.out.printf(
+                    "%-34s %7.3f%% of transfers, %.3f%% late, %5.1f us, %5.2f probes, %5.1f edges;%s%n",
+                    name,
+                    100.0 * all.size() / size(),
+                    100.0 * all.stream().filter(one -> one.millis > 90).count() / size(),
+                    all.stream().mapToDouble(one -> one.meter.cpuNanos / 1e3).sum() / size(),
+                    all.stream().mapToDouble(one -> one.meter.probes).sum() / size(),
+                    all.stream().mapToDouble(one -> one.meter.edges).sum() / size(),
+                    kinds.entrySet().stream()
+                            .map(kind -> " %s %.3f".formatted(kind.getKey(), (double) kind.getValue() / size()))
+                            .collect(Collectors.joining()));
+        });
     }
 
     private List<List<Outcome>> only(Predicate<Outcome> test) {

@@ -1,5 +1,7 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -30,6 +32,7 @@ final class Meter {
     int questions;
     int urgentQuestions;
     int hedges;
+    final Map<String, Integer> byKind = new HashMap<>(0);
     int transfersRead;
     long wireBytes;
     long allocatedBytes;
@@ -114,6 +117,7 @@ final class Meter {
             int size = asked instanceof Listing listing ? listing.probes().size() : 0;
             var kind = KINDS.get(asked.getClass());
             questions++;
+            byKind.merge(kind, 1, Integer::sum);
             probes += size;
             transfersRead += kind.equals("TransferAt") || kind.equals("LegAt") || kind.equals("Standing") ? 1 : 0;
             double sentAt = now() + question.delayNanos() / 1e6;
