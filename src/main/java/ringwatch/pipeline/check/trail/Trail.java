@@ -183,7 +183,8 @@ final class Trail {
         return remaining != 0 && cursor < until;
     }
 
-    boolean isProbed() {
+    void close() { remaining = 0; }
+ boolean isProbed() {
         return remaining != UNPROBED;
     }
 

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.trail;
 
+import java.util.OptionalLong;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -130,6 +131,12 @@ final class MeridianGraph implements Edges, Facts, LargeLists {
     @Override
     public long degree(long account, Direction direction) {
         return storeOf(account).degree(account, direction);
+    }
+
+    @Override
+    public OptionalLong visitAccounts(
+            int shard, long fromKey, long position, int mostEdges, int mostOfOne, Accounts visitor) {
+        return stores.get(shard % STORES).visitAccounts(shard, fromKey, position, mostEdges, mostOfOne, visitor);
     }
 
     @Override
