@@ -1,6 +1,5 @@
 package ringwatch.store.edges;
 
-import java.util.OptionalLong;
 import com.esotericsoftware.kryo.KryoException;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -162,13 +161,6 @@ public final class RunEdgeStore implements EdgeStore {
     public Page pageOfList(long account, Direction direction, long position, byte[] from, int maxEdges) {
         long maxRef = lastRefOf(position);
         return Pages.writeList(shardOf(account), Merge.Place.firstOf(account, direction), maxRef, from, maxEdges);
-    }
-
-    @Override
-    public OptionalLong visitAccounts(
-            int shard, long fromKey, long position, int mostEdges, int mostOfOne, Accounts visitor) {
-        long maxRef = lastRefOf(position);
-        return AccountPass.visit(shards.get(shard).sources(), fromKey, maxRef, mostEdges, mostOfOne, visitor);
     }
 
     @Override

@@ -176,9 +176,8 @@ final class RingSearch implements Search {
         boolean mayGoOn = edges.length > 0 && side.mayGoOnAfter(trail);
         int before = longer.size();
         for (int at = 0; at < edges.length && join.isEmpty(); at += STRIDE) {
-            boolean stops = mayGoOn && Exp.stops(trail.heading, edges[at], edges[at + 1], edges[at + 3]);
-if (((stops ? side.mayHaveOpenTwin(trail.nextStage(), trail.legs + 1) : mayGoOn) || opposite(side).hasReached(edges[at])) && trail.mayEnter(edges[at], scope)) { longer.add(trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope));
-if (stops) longer.getLast().close();
+            if ((mayGoOn || opposite(side).hasReached(edges[at])) && trail.mayEnter(edges[at], scope)) {
+                longer.add(trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope));
                 join = opposite(side).join(longer.getLast());
             }
         }

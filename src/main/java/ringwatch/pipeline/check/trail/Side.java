@@ -114,7 +114,7 @@ final class Side {
 
     /** Narrows one trail by the last bounds, and returns whether it is still open. */
     boolean allows(Trail trail) {
-        return allowed == null ? trail.isOpen() : allowed.narrow(trail);
+        return allowed == null || allowed.narrow(trail);
     }
 
     /** The likely work of listing the next legs of every open trail. */
@@ -138,7 +138,7 @@ final class Side {
             unlisted += answer.slice().remaining();
             long[] edges = answer.slice().edges();
             for (int at = 0; at < edges.length && unlisted == 0; at += STRIDE) {
-                if (Exp.stops(heading, edges[at], edges[at + 1], edges[at + 3])) continue; var next = trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope);
+                var next = trail.then(edges[at], edges[at + 1], edges[at + 2], edges[at + 3], scope);
                 if (trail.mayEnter(next.account, scope) && canGoOn(next) && allows(next)) {
                     likely.add(new Probe(next, ProbeOrder.likelyLimit(next)));
                 }
@@ -153,7 +153,7 @@ final class Side {
         return allowed == null || allowed.mayAllow(stage, legs, heading);
     }
 
-    boolean mayHaveOpenTwin(Stage stage, int legs) {
+    private boolean mayHaveOpenTwin(Stage stage, int legs) {
         return mayCrossSeam && stage == Stage.NEAR && mayBeOpen(Stage.SEAM, legs);
     }
 

@@ -183,8 +183,7 @@ final class Trail {
         return remaining != 0 && cursor < until;
     }
 
-    void close() { remaining = 0; }
- boolean isProbed() {
+    boolean isProbed() {
         return remaining != UNPROBED;
     }
 

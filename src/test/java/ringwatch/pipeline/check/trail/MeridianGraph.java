@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.OptionalLong;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -131,12 +130,6 @@ final class MeridianGraph implements Edges, Facts, LargeLists {
     @Override
     public long degree(long account, Direction direction) {
         return storeOf(account).degree(account, direction);
-    }
-
-    @Override
-    public OptionalLong visitAccounts(
-            int shard, long fromKey, long position, int mostEdges, int mostOfOne, Accounts visitor) {
-        return stores.get(shard % STORES).visitAccounts(shard, fromKey, position, mostEdges, mostOfOne, visitor);
     }
 
     @Override

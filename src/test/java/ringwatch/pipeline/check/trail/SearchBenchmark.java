@@ -101,9 +101,6 @@ public final class SearchBenchmark {
             time.runUntil(Double.MAX_VALUE);
         }
         mules.save();
-long hist = graph.meridian.size(Part.HISTORY);
-Exp.build(graph, Boolean.getBoolean("fresh") ? graph.announced() : hist);
-if (Exp.MODE != 0) for (long i = Exp.P - hist; i < graph.announced() - hist; i++) { var l = graph.meridian.live(i); Exp.onLeg(graph.keys.key(l.payer()), graph.keys.key(l.payee()), l.amountMinor()); }
         lists.settle();
         savedAt = time.now() + LEAD_MILLIS;
     }
@@ -120,7 +117,7 @@ if (Exp.MODE != 0) for (long i = Exp.P - hist; i < graph.announced() - hist; i++
             for (int stage = 3; stage < args.length; stage++) {
                 long readsBefore = graph.diskReads();
                 var report = benchmark.run(Integer.parseInt(args[stage]));
-                report.print(); System.out.println("MARKS asked " + Exp.asked + " old " + Exp.old + " dead " + Exp.dead + " revived " + Exp.revived);
+                report.print();
                 System.out.printf(
                         "disk reads for each: %.3f; the first store has %s%n",
                         (double) (graph.diskReads() - readsBefore) / report.size(),
@@ -180,7 +177,6 @@ if (Exp.MODE != 0) for (long i = Exp.P - hist; i < graph.announced() - hist; i++
         }
         events.forEach(saved -> entry.set((int) (saved.position() - first), saved));
         tail.onSaved(entry);
-if (Exp.MODE != 0) for (var s : events) { var l = ((Event.Live) s.event()).transfer(); Exp.onLeg(graph.keys.key(l.payer()), graph.keys.key(l.payee()), l.amountMinor()); }
         recent = tail.reaches(first - RECENT) ? tail.above(first - RECENT) : null;
         checks.all().forEach(check -> check.onSaved(entry));
     }
