@@ -1,5 +1,6 @@
 package ringwatch.cluster.mesh;
 
+import java.util.function.Supplier;
 import com.esotericsoftware.kryo.io.Input;
 import java.util.Map;
 import java.util.Objects;
@@ -113,6 +114,11 @@ public final class Mesh {
 
     public void sendFrame(int to, byte[] frame, Transport.Way way) {
         transport.send(to, frame, way);
+    }
+
+    /** See {@link Transport#sendOpen}. It is for another node. */
+    public void sendOpenFrame(int to, Supplier<byte[]> frame) {
+        transport.sendOpen(to, frame);
     }
 
     public void send(int to, Object message, Transport.Way way) {

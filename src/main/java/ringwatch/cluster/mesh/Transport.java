@@ -1,5 +1,6 @@
 package ringwatch.cluster.mesh;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.function.IntPredicate;
 import ringwatch.base.model.Member;
@@ -61,5 +62,16 @@ public interface Transport {
     /** The same, for a transport that has several ways. */
     default void send(int to, byte[] frame, Way way) {
         send(to, frame);
+    }
+
+    /**
+     * As {@link Way#QUESTION}, for a frame that is made only as its packet leaves, so that its sender can add to it until then. Any thread may
+     * call the supplier, once. An empty frame is not sent.
+     */
+    default void sendOpen(int to, Supplier<byte[]> frame) {
+        var made = frame.get();
+        if (made.length > 0) {
+            send(to, made, Way.QUESTION);
+        }
     }
 }

@@ -79,12 +79,16 @@ final class Courier {
     private final Coalescer flushing;
     private final int batchSize;
     private final long sweepNanos;
+    private final long overdueNanos;
 
     /** No node gets a new batch while it holds this many. The rest wait here, where calling them off costs nobody. */
     private final int window;
 
     /** By group, the batch that still takes questions. */
     private @Nullable QuestionBatch[] filling = new QuestionBatch[0];
+
+    /** By group, the last batch that was sent {@linkplain QuestionBatch#open open}. */
+    private @Nullable QuestionBatch[] leaving = new QuestionBatch[0];
 
     private final ArrayDeque<QuestionBatch> unsent = new ArrayDeque<>();
     private final HeldBack heldBack = new HeldBack();
@@ -114,12 +118,14 @@ final class Courier {
         this.batchSize = isQuick ? 256 : 16;
         this.window = isQuick ? 256 : 16;
         this.sweepNanos = Nanos.millis(isQuick ? 5 : 25);
+ this.overdueNanos = 3 * sweepNanos;
     }
 
     void ask(Job job, Groups groups, int shard, Question<?> question, Consumer<?> taker) {
         var group = groups.of(shard);
         if (filling.length < groups.count()) {
             filling = new QuestionBatch[groups.count()];
+            leaving = new QuestionBatch[groups.count()];
         }
         var batch = filling[group.number()];
         if (batch == null || batch.version != groups.version() || batch.size() == batchSize) {
@@ -164,7 +170,8 @@ final class Courier {
             shards.count(Wait.ASKER, now - arrivedNanos);
         }
         if (batch != null) {
-            batch.heldBy.rem(attempt.node);
+            forget(leaving, batch);
+ batch.heldBy.rem(attempt.node);
             batch.take(replies.answers(), shards.failureLog());
             if (batch.isWanted()) {
                 onHandedBack(batch, attempt.node, replies.behind(), now);
@@ -244,16 +251,42 @@ final class Courier {
 
     /** It takes no further questions. */
     private void close(QuestionBatch batch) {
-        if (batch.group.number() < filling.length && batch.equals(filling[batch.group.number()])) {
-            filling[batch.group.number()] = null;
+        forget(filling, batch);
+    }
+
+    private static void forget(@Nullable QuestionBatch[] byGroup, QuestionBatch batch) {
+        if (batch.group.number() < byGroup.length && batch.equals(byGroup[batch.group.number()])) {
+            byGroup[batch.group.number()] = null;
         }
     }
 
     private void sendFirst(QuestionBatch batch, int node, long now) {
         credit = Math.min(credit + 1, MOST_HEDGES * HEDGE_COST);
         batchesSent++;
-        send(batch, node, Sent.FIRST, now);
+        boolean awaitsPacket = lane == Lane.QUICK && !batch.isUrgent && node != shards.self();
+        if (!awaitsPacket || batch.isAlone || !batch.isBrief() ) {
+            send(batch, node, Sent.FIRST, now);
+        } else if (joinsEarlier(batch, node, now)) {
+            return;
+        } else {
+            var label = hand(batch, node, now);
+            batch.open();
+            leaving[batch.group.number()] = batch;
+            shards.sendOpen(node, () -> batch.asks(label));
+        }
         pingUnknown(batch, now);
+    }
+
+    /** A message costs its two nodes more than its questions do, and these leave just as soon in another. One that is overdue may have been given up. */
+    private boolean joinsEarlier(QuestionBatch batch, int node, long now) {
+        var earlier = leaving[batch.group.number()];
+        return earlier != null && now - earlier.dueNanos < overdueNanos && earlier.heldBy.contains(node) && earlier.takeIn(batch);
+    }
+
+    private Label hand(QuestionBatch batch, int node, long now) {
+        batch.heldBy.add(node);
+        batch.dueNanos = now;
+        return labels.apply(begin(batch, node, batch.index(), now).id);
     }
 
     /** A copy that gets no questions is asked whether, and how soon, it could answer them. */
@@ -276,9 +309,7 @@ final class Courier {
     }
 
     private void send(QuestionBatch batch, int node, Sent why, long now) {
-        batch.heldBy.add(node);
-        batch.dueNanos = now;
-        var label = labels.apply(begin(batch, node, batch.index(), now).id);
+        var label = hand(batch, node, now);
         boolean isUrgent = batch.isUrgent || (lane == Lane.QUICK && why == Sent.HEDGE);
         var asks = batch.asks(isUrgent ? label.urgent() : label);
         shards.count(asks, why);
@@ -292,7 +323,9 @@ final class Courier {
     }
 
     private void sendEmpty(Attempt attempt, boolean isReminder) {
-        var asks = new Asks(labels.apply(attempt.id), isReminder, attempt.index, new long[0], new int[0], Slots.NONE);
+        // Questions may have joined the batch, and its reminder must wait for the writer as long as it does.
+ long index = attempt.batch == null ? attempt.index : attempt.batch.index();
+ var asks = new Asks(labels.apply(attempt.id), isReminder, index, new long[0], new int[0], Slots.NONE);
         shards.count(asks, Sent.PING);
         shards.send(attempt.node, asks);
     }
@@ -301,7 +334,7 @@ final class Courier {
         var attempt = new Attempt(++lastId, batch, node, index, now);
         attempts.put(attempt.id, attempt);
         peers.get(node).open++;
-        sweepBy(now + 3 * sweepNanos, now);
+        sweepBy(now + overdueNanos, now);
         return attempt;
     }
 
@@ -365,7 +398,7 @@ final class Courier {
         long hedgeNanos = Math.max(lane.hedgeNanos, HEDGE_TRIPS * timings.usualNanos());
         var overdue = new ArrayList<Attempt>();
         for (var attempt : attempts.values()) {
-            if (due - attempt.sentNanos < 3 * sweepNanos) {
+            if (due - attempt.sentNanos < overdueNanos) {
                 break; // All the rest were sent later still.
             }
             overdue.add(attempt);
@@ -388,7 +421,7 @@ final class Courier {
         } else if (!attempts.isEmpty()) {
             // Until the oldest message is overdue, a sweep would only wake the loop.
             long ageNanos = now - attempts.get(attempts.firstLongKey()).sentNanos;
-            sweepBy(now + Math.max(sweepNanos, 3 * sweepNanos - ageNanos), now);
+            sweepBy(now + Math.max(sweepNanos, overdueNanos - ageNanos), now);
         }
     }
 
@@ -411,7 +444,7 @@ final class Courier {
                         : peer.repliedNanos);
         long distanceNanos = Math.min(shards.routes.distanceNanos(attempt.node), Lane.QUICK.hedgeNanos);
         peer.stalled |= quietNanos >= hedgeNanos + distanceNanos;
-        long patienceNanos = 3 * sweepNanos + timings.usuallyHeldNanos() + distanceNanos;
+        long patienceNanos = overdueNanos + timings.usuallyHeldNanos() + distanceNanos;
         boolean isQuiet = quietNanos >= patienceNanos;
         // A node that is replying to earlier messages has merely not reached this one.
         boolean mayBeLost = isQuiet || peer.repliedId > attempt.id;

@@ -58,6 +58,7 @@ final class QuestionBatch {
 
     private int size;
     private long index;
+    private boolean isOpen;
 
     QuestionBatch(Groups.Group group, long version) {
         this.group = group;
@@ -110,7 +111,31 @@ final class QuestionBatch {
         return least;
     }
 
-    Asks asks(Label label) {
+    /** Whether a sockets' thread can write it, and answer it, without holding packets up. */
+    boolean isBrief() {
+        return SocketDesk.areBrief(questions, size);
+    }
+
+    /** It takes in others until its message is made. */
+    synchronized void open() {
+        isOpen = true;
+    }
+
+    /** Takes over the other's questions if its own message is still to be made and has room, and returns whether it did. */
+    synchronized boolean takeIn(QuestionBatch other) {
+        boolean takes = isOpen && version == other.version && size + other.size <= SocketDesk.MOST_QUESTIONS;
+        for (int i = 0; takes && i < other.size; i++) {
+            var question = other.questions[i];
+            if (question != null) {
+                add(other.jobs[i], other.shards[i], other.kinds[i], question, other.taker(i));
+            }
+        }
+        return takes;
+    }
+
+    /** From any thread while it is open. A question that is called off meanwhile may still be in the message. */
+    synchronized Asks asks(Label label) {
+        isOpen = false;
         var slots = new Slots(kinds, Arrays.copyOf(questions, size));
         return new Asks(label, false, index, group.shards(), Arrays.copyOf(shards, size), slots);
     }

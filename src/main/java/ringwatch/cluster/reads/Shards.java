@@ -1,5 +1,6 @@
 package ringwatch.cluster.reads;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -220,6 +221,20 @@ public final class Shards {
         } catch (RuntimeException unwritable) {
             failureLog.survive(FailureLog.Work.QUESTION, unwritable);
         }
+    }
+
+    /** The same for a first message to another node, which takes in further questions until its packet leaves. */
+    void sendOpen(int node, Supplier<Asks> closing) {
+        mesh.sendOpenFrame(node, () -> {
+            var asks = closing.get();
+            count(asks, Sent.FIRST);
+            try {
+                return mesh.frame(asks);
+            } catch (RuntimeException unwritable) {
+                failureLog.survive(FailureLog.Work.QUESTION, unwritable);
+                return new byte[0];
+            }
+        });
     }
 
     /** A quick loop answers its own questions to this node, with no change of thread. */

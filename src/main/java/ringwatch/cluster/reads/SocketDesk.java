@@ -1,5 +1,6 @@
 package ringwatch.cluster.reads;
 
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import ringwatch.base.loop.Loop;
@@ -11,7 +12,7 @@ import ringwatch.cluster.reads.Questions.Asks;
  * has to wait. So it takes only small messages, and only for a share of the loop's time.
  */
 final class SocketDesk {
-    private static final int MOST_QUESTIONS = 16;
+    static final int MOST_QUESTIONS = 16;
 
     /** Of tasks that have not been charged yet. */
     private static final int MOST_WAITING = 8;
@@ -43,21 +44,21 @@ final class SocketDesk {
         boolean takes = paidNanos - loop.nowNanos() <= SHARE * BURST_NANOS
                 && waiting.get() < MOST_WAITING
                 && loop.heldUpNanos() < Shards.FREE_NANOS
-                && isSmall(asks);
+                && areBrief(asks.questions().values(), asks.questions().size());
         if (takes) {
             responder.take(from, asks, () -> true);
         }
         return takes;
     }
 
-    private static boolean isSmall(Asks asks) {
-        var questions = asks.questions().values();
-        for (var question : questions) {
-            if (question != null && !((Question<?>) question).isBrief()) {
+    /** Whether the first so many make a small message. */
+    static boolean areBrief(@Nullable Object[] questions, int count) {
+        for (int i = 0; i < count; i++) {
+            if (questions[i] instanceof Question<?> question && !question.isBrief()) {
                 return false;
             }
         }
-        return questions.length <= MOST_QUESTIONS;
+        return count <= MOST_QUESTIONS;
     }
 
     /** The loop as its responder sees it. */

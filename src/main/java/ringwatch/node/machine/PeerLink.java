@@ -25,6 +25,7 @@ import ringwatch.node.machine.Turns.Haste;
  */
 final class PeerLink {
     private static final long RECONNECT_NANOS = Nanos.millis(20);
+    private static final byte[] NOT_MADE = {};
 
     /**
      * @param destination the bootstrap's resolver
@@ -33,7 +34,27 @@ final class PeerLink {
      */
     record Dialling(Bootstrap bootstrap, Destination destination, Supplier<byte[]> hello, Runnable onConnected) {}
 
-    private record Waiting(byte[] frame, Haste haste, long sinceNanos) {}
+    private static final class Waiting {
+        final Haste haste;
+        final long sinceNanos;
+        private final @Nullable Supplier<byte[]> open;
+
+        /** That of an open one is empty until it is closed. */
+        byte[] frame;
+
+        Waiting(byte[] frame, @Nullable Supplier<byte[]> open, Haste haste, long sinceNanos) {
+            this.frame = frame;
+            this.open = open;
+            this.haste = haste;
+            this.sinceNanos = sinceNanos;
+        }
+
+        /** Returns whether there is anything to send. */
+        boolean close() {
+            frame = open == null ? frame : open.get();
+            return open == null || frame.length > 0;
+        }
+    }
 
     private final Dialling dialling;
     private final Ticker ticker;
@@ -66,7 +87,16 @@ final class PeerLink {
             sendAtOnce(frame);
             return;
         }
-        added.add(new Waiting(frame, haste, now));
+        awaitTick(new Waiting(frame, null, haste, now));
+    }
+
+    /** From any thread. See {@link Transport#sendOpen}. */
+    void sendOpen(Supplier<byte[]> frame) {
+        awaitTick(new Waiting(NOT_MADE, frame, Haste.NEXT_PACKET, System.nanoTime()));
+    }
+
+    private void awaitTick(Waiting frame) {
+        added.add(frame);
         if (!isWithTicker.get() && isWithTicker.compareAndSet(false, true)) {
             ticker.add(this);
         }
@@ -74,7 +104,7 @@ final class PeerLink {
 
     /** From any thread, however many packets the link has sent lately. */
     void sendAtOnce(byte[] frame) {
-        added.add(new Waiting(frame, Haste.URGENT, System.nanoTime()));
+        added.add(new Waiting(frame, null, Haste.URGENT, System.nanoTime()));
         if (!flushing.getAndSet(true)) {
             ticker.execute(() -> {
                 flushing.set(false);
@@ -144,10 +174,11 @@ final class PeerLink {
         }
         turns.onSent(nowNanos);
         connectIfClosed();
+        packet.removeIf(waiting -> !waiting.close());
         var out = channel;
-        if (out != null && out.isOpen() && out.isWritable()) {
+        if (!packet.isEmpty() && out != null && out.isOpen() && out.isWritable()) {
             put(out, nowNanos);
-            counts.onPacket(cause, causing.frame);
+            counts.onPacket(cause, causing.frame.length > 0 ? causing.frame : packet.getFirst().frame);
             if (out.isActive()) {
                 out.flush();
             }

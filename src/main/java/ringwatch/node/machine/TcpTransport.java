@@ -1,5 +1,6 @@
 package ringwatch.node.machine;
 
+import java.util.function.Supplier;
 import com.esotericsoftware.kryo.io.Input;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -227,6 +228,14 @@ public final class TcpTransport implements Transport, AutoCloseable {
                 case LARGE -> link.large.sendAtOnce(frame);
                 case BACKGROUND -> link.background.sendAtOnce(frame);
             }
+        }
+    }
+
+    @Override
+    public void sendOpen(int to, Supplier<byte[]> frame) {
+        var link = links.get(to);
+        if (link != null) {
+            link.questions.sendOpen(frame);
         }
     }
 

@@ -1,5 +1,6 @@
 package ringwatch.cluster.reads;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -119,6 +120,9 @@ final class Fleet {
         /** The part of that which is a wait for a packet. */
         int heldMicros;
 
+        /** An open frame is made after so long.  Others overtake it, so that must be less than any patience. */
+        long openNanos;
+
         private long lastArrivalNanos;
         private Receiver receiver = (_, _) -> {};
 
@@ -184,8 +188,16 @@ final class Fleet {
         public void meet(List<Member> members) {}
 
         @Override
-        public void send(int to, byte[] frame, Way way) {
-            if (way == Way.QUESTION) {
+        public void sendOpen(int to, Supplier<byte[]> frame) {
+            if (openNanos == 0) {
+                Transport.super.sendOpen(to, frame);
+            } else {
+                clock.after(openNanos, () -> Transport.super.sendOpen(to, frame));
+            }
+        }
+
+        @Override
+        public void send(int to, byte[] frame, Way way) { if (way == Way.QUESTION) {
                 var bytes = ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN);
                 int at = frame.length - Integer.BYTES;
                 bytes.putInt(at, bytes.getInt(at) + heldMicros);

@@ -63,7 +63,56 @@ class RouterTest {
     }
 
     @Test
-    void answersThatWouldOverfillOneFrameAllArrive() {
+    void questionsJoinAMessageUntilItsPacketLeavesOrItIsFull() {
+        asker.openNanos = Nanos.micros(7500);
+        askEachMillisecond(16, Lane.QUICK);
+        fleet.run(20);
+
+        assertThat(waitedMillis).hasSize(16).allMatch(millis -> millis <= 7);
+        assertThat(asker.shards.messagesSent(Sent.FIRST)).isEqualTo(2);
+
+        for (int i = 0; i < SocketDesk.MOST_QUESTIONS + 1; i++) {
+            
+            ask(new Job(0), Lane.QUICK);
+            fleet.clock.runFor(Nanos.micros(100));
+        }
+        fleet.run(20);
+
+        assertThat(asker.shards.messagesSent(Sent.FIRST)).isEqualTo(4);
+        assertThat(home.worked).hasSize(asked).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void questionsThatJoinedALostMessageAreAskedAgain() {
+        asker.openNanos = Nanos.millis(8);
+        fleet.isCut = (from, to) -> from == asker.id && to == home.id;
+        askEachMillisecond(5, Lane.QUICK);
+        fleet.run(5);
+        fleet.isCut = (_, _) -> false;
+        fleet.run(100);
+
+        assertThat(waitedMillis).hasSize(5);
+    }
+
+    @Test
+    void aMessageAndItsReminderWaitForTheNoticeOfAQuestionThatJoinedIt() {
+        asker.openNanos = Nanos.millis(4);
+        ask(new Job(0), Lane.QUICK);
+        fleet.run(1);
+        ask(new Job(7), Lane.QUICK);
+        fleet.run(35);
+
+        assertThat(copies).allSatisfy(copy -> assertThat(copy.worked).isEmpty());
+        assertThat(asker.shards.messagesSent(Sent.PING)).isPositive();
+        assertThat(asker.shards.messagesSent(Sent.RETRY)).isZero();
+
+        home.copies.setWrittenIndex(7);
+        fleet.run(1);
+
+        assertThat(waitedMillis).hasSize(2);
+    }
+
+    @Test void answersThatWouldOverfillOneFrameAllArrive() {
         var reads = asker.shards.quick().getFirst().reads(new Job(0));
         var sizes = new ArrayList<Integer>();
 

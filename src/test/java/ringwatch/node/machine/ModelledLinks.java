@@ -1,5 +1,6 @@
 package ringwatch.node.machine;
 
+import java.util.function.Supplier;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ final class ModelledLinks implements Transport {
     private static final double SEND_MICROS = 25;
     private static final double RECEIVE_MICROS = 18;
     private static final double TUNNEL_MICROS = 45;
+
+/** At each end, for all that routes and tracks a message or its reply. */
+ private static final double FRAME_MICROS = 6;
 
     final Loop sockets;
     long packets;
@@ -66,10 +70,15 @@ final class ModelledLinks implements Transport {
     @Override
     public void send(int to, byte[] frame, Way way) {
         switch (way) {
-            case QUESTION -> link(to).add(frame, Haste.NEXT_PACKET);
-            case URGENT_QUESTION -> link(to).add(frame, Haste.URGENT);
+            case QUESTION -> link(to).add(() -> frame, Haste.NEXT_PACKET);
+ case URGENT_QUESTION -> link(to).add(() -> frame, Haste.URGENT);
             default -> send(to, frame);
         }
+    }
+
+    @Override
+    public void sendOpen(int to, Supplier<byte[]> frame) {
+        link(to).add(frame, Haste.NEXT_PACKET);
     }
 
     /** The running task sends a packet. */
@@ -105,7 +114,7 @@ final class ModelledLinks implements Transport {
         }
     }
 
-    private record Frame(byte[] bytes, long sinceNanos) {}
+    private record Frame(Supplier<byte[]> bytes, long sinceNanos) {}
 
     private final class Link {
         private final int to;
@@ -117,8 +126,9 @@ final class ModelledLinks implements Transport {
             this.to = to;
         }
 
-        void add(byte[] frame, Haste haste) {
-            frames.add(new Frame(frame, clock.nowNanos()));
+        void add(Supplier<byte[]> frame, Haste haste) {
+            machine.spend(FRAME_MICROS);
+ frames.add(new Frame(frame, clock.nowNanos()));
             hastiest = haste == Haste.URGENT ? haste : hastiest;
             if (haste == Haste.URGENT && turns.hasCredit(clock.nowNanos())) {
                 sockets.execute(this::flush);
@@ -137,27 +147,29 @@ final class ModelledLinks implements Transport {
         }
 
         private void flush() {
-            var packet = frames;
-            if (packet.isEmpty()) {
+            var packet = frames.stream().map(this::noteHold).toList();
+ if (packet.isEmpty()) {
                 return;
             }
             frames = new ArrayList<>();
             hastiest = Haste.NEXT_PACKET;
-            packet.forEach(this::noteHold);
+            
             turns.onSent(clock.nowNanos());
             packets++;
             var other = others.apply(to);
             emit(() -> other.absorb(other.sockets, () -> {
                 other.link(self).turns.onHeard();
-                packet.forEach(frame -> other.receiver.receive(self, frame.bytes));
+ other.machine.spend(FRAME_MICROS * packet.size());
+                packet.forEach(frame -> other.receiver.receive(self, frame));
             }));
         }
 
-        private void noteHold(Frame frame) {
-            var bytes = ByteBuffer.wrap(frame.bytes).order(ByteOrder.LITTLE_ENDIAN);
-            int at = frame.bytes.length - Integer.BYTES;
+        private byte[] noteHold(Frame frame) {
+ var bytes = ByteBuffer.wrap(frame.bytes.get()).order(ByteOrder.LITTLE_ENDIAN);
+            int at = bytes.limit() - Integer.BYTES;
             long heldNanos = Math.min(clock.nowNanos() - frame.sinceNanos, Turns.LONGEST_HOLD_NANOS);
             bytes.putInt(at, bytes.getInt(at) + (int) (heldNanos / 1000));
+ return bytes.array();
         }
     }
 }

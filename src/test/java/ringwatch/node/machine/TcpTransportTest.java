@@ -199,7 +199,22 @@ class TcpTransportTest {
     }
 
     @Test
-    void aQuestionLearnsHowLongItWaitedForItsPacket() throws InterruptedException {
+    void openFramesKeepTheirPlaceAndAnEmptyOneIsLeftOut() throws InterruptedException {
+        var heard = new LinkedBlockingQueue<Byte>();
+        try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
+                var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
+            sender.meet(List.of(higher));
+            receiver.listen((_, frame) -> heard.add(frame[0]));
+
+            sender.sendOpen(higher.id(), () -> new byte[0]);
+            sender.sendOpen(higher.id(), () -> new byte[] {1, 0, 0, 0, 0});
+            sender.send(higher.id(), new byte[] {2, 0, 0, 0, 0}, Way.URGENT_QUESTION);
+
+            assertThat(List.of(heard.take(), heard.take())).containsExactly((byte) 1, (byte) 2);
+        }
+    }
+
+    @Test void aQuestionLearnsHowLongItWaitedForItsPacket() throws InterruptedException {
         var heard = new LinkedBlockingQueue<Integer>();
         try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
                 var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {
