@@ -11,7 +11,7 @@ public enum HeapBudget {
     DEAD_ENDS(10, 70, 4_000_000),
     /** Slots in each of the 1,024 tables of known legs. */
     LEG_SLOTS(7, 1024 * 43, 4096),
-    /** Slots for the transfers that rings cite. The mule check has a quarter as many besides. */
+    /** Slots for the transfers that rings cite. The mule check has a quarter as many besides, and an eighth as many for confirmed links. */
     CACHED_TRANSFERS(2, 170, 1 << 18),
     /** Transfers that are known to be rejected or returned. */
     UNDOINGS(1, 3, 8_000_000),

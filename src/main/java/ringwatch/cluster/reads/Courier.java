@@ -228,7 +228,7 @@ final class Courier {
             }
         }
         if (!pressed.isEmpty()) {
-            long hedgeNanos = Math.max(EARLIEST_HEDGE_NANOS, timings.usualNanos() / EARLY_HEDGE_PARTS);
+            long hedgeNanos = earlyHedgeNanos();
             loop.after(hedgeNanos, () -> hedgeEarly(pressed, hedgeNanos));
         }
         for (var asks = own.poll(); asks != null; asks = own.poll()) {
@@ -463,12 +463,15 @@ final class Courier {
 
     /** Every check waits for these few, and their loop sends too little else to earn them hedges. So they need no budget. */
     private void hedgeForAll(QuestionBatch batch) {
-        long hedgeNanos = Math.max(EARLIEST_HEDGE_NANOS, timings.usualNanos());
-        loop.after(hedgeNanos, () -> {
+        long hedgeNanos = earlyHedgeNanos(); loop.after(hedgeNanos, () -> {
             if (batch.heldBy.size() == 1 && batch.isWanted()) {
                 var _ = hedge(batch, hedgeNanos, loop.nowNanos());
             }
         });
+    }
+
+    private long earlyHedgeNanos() {
+        return Math.max(EARLIEST_HEDGE_NANOS, timings.usualNanos() / EARLY_HEDGE_PARTS);
     }
 
     private void hedgeEarly(List<QuestionBatch> batches, long hedgeNanos) {

@@ -40,7 +40,7 @@ final class ModelledNode {
     private static final int UNHURRIED_ROUNDS = 2;
     private static final int PROBES_TO_CONFIRM = 4;
 
-    /** Every node reads about a mule's new neighbour, in hurried rounds, for this share of all transfers. */
+    /** The node that takes a transfer reads about a mule's new neighbour, in hurried rounds, for this share of all transfers. */
     private static final double NEW_NEIGHBOURS = 0.001;
 
     @WireId(910)
@@ -110,9 +110,7 @@ final class ModelledNode {
                 if (clock.nowNanos() - offeredNanos >= UPLINK_PATIENCE_NANOS) {
                     offer();
                 }
-                if (random.nextDouble() < NEW_NEIGHBOURS * transfers) {
-                    readNeighbour(4);
-                }
+                
             });
         });
     }
@@ -123,7 +121,10 @@ final class ModelledNode {
             long arrivedNanos = clock.nowNanos();
             machine.spend(70 * transfers);
             front.execute(() -> {
-                var routers = shards.quick();
+                if (random.nextDouble() < NEW_NEIGHBOURS * transfers) {
+ readNeighbour(4);
+ }
+ var routers = shards.quick();
                 long firstNanos = routers.getFirst().loop().queueDelayNanos();
                 long secondNanos = routers.getLast().loop().queueDelayNanos();
                 boolean toFirst = firstNanos == secondNanos ? random.nextInt(5) < 3 : firstNanos < secondNanos;

@@ -1,57 +1,77 @@
 package ringwatch.pipeline.check.mule;
 
+import ringwatch.base.model.Name;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.loop.Coalescer;
+import java.util.ArrayList;
 import java.util.List;
 import ringwatch.base.loop.Loop;
-import ringwatch.base.loop.Nanos;
-import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport;
 import ringwatch.pipeline.check.mule.filter.Filters;
+import ringwatch.pipeline.check.mule.filter.ReadLinks;
 
 /**
- * Tells every node that checks of a mule's new neighbour as its transfer leaves for the log. They all have to read its links, and
- * every check above that transfer waits for those. So the reads get two trips through the log, not one.
+ * Reads the links of a mule's new neighbour as its transfer leaves for the log, and tells them to every node that checks. All checks above
+ * that transfer wait for them. If each node read them itself, those reads would take a sixth of a large cluster's packets.
  *
- * <p>It changes nothing but speed. Owned by the front loop.
+ * <p>It changes nothing but speed: a node that has not been told by the notice reads them then. Owned by the front loop.
  */
 public final class ComingNeighbours {
     private static final int FIRST_FORMAT = 6;
 
-    /** Each message takes a packet for every node. Beyond these bounds, the reads begin when the transfer is saved. */
-    private static final long GAP_NANOS = Nanos.millis(20);
+    /** Each message takes a packet for every node. */
+    private static final long GAP_NANOS = Nanos.millis(5);
 
-    private static final int MOST_ACCOUNTS = 8;
+    /** For one message. */
+    private static final int MOST_READS = 512;
 
     @WireId(532)
-    record Arriving(List<Name> accounts) {}
+    record Told(List<ReadLinks> reads) {}
 
-    private final Loop loop;
     private final Mesh mesh;
     private final Ledger ledger;
     private final Filters filters;
-    private long toldNanos;
+    private final Coalescer telling;
+    private final List<ReadLinks> untold = new ArrayList<>();
 
     public ComingNeighbours(Loop loop, Mesh mesh, Ledger ledger, Filters filters) {
-        this.loop = loop;
         this.mesh = mesh;
         this.ledger = ledger;
         this.filters = filters;
-        this.toldNanos = loop.nowNanos() - GAP_NANOS;
-        mesh.listen(Arriving.class, loop, (_, arriving) -> filters.expectNeighbours(arriving.accounts));
+        this.telling = new Coalescer(loop, GAP_NANOS, this::tell);
+        filters.awaitToldNeighboursIf(this::isInForce);
+        mesh.listen(Told.class, loop, (_, told) -> filters.adoptLinks(told.reads));
     }
 
     public void onSent(List<Transfer> transfers) {
-        if (ledger.format() < FIRST_FORMAT || loop.nowNanos() - toldNanos < GAP_NANOS) {
-            return;
+        var accounts = isInForce() ? filters.newNeighboursIn(transfers) : List.<Name>of();
+        if (accounts.size() <= Filters.MOST_TOLD_NEIGHBOURS) {
+            filters.expectNeighbours(accounts, this::onRead);
         }
-        var accounts = filters.newNeighboursIn(transfers);
-        if (!accounts.isEmpty()) {
-            toldNanos = loop.nowNanos();
-            var arriving = new Arriving(accounts.stream().limit(MOST_ACCOUNTS).toList());
-            ledger.placement().checkers().forEach(node -> mesh.send(node, arriving, Transport.Way.AT_ONCE));
+    }
+
+    private boolean isInForce() {
+        return ledger.format() >= FIRST_FORMAT;
+    }
+
+    private void onRead(List<ReadLinks> reads) {
+        if (untold.size() + reads.size() <= MOST_READS) {
+            untold.addAll(reads);
+            telling.request();
+        }
+    }
+
+    private void tell() {
+        var frame = mesh.frame(new Told(List.copyOf(untold)));
+        untold.clear();
+        for (int node : ledger.placement().checkers()) {
+            if (node != mesh.self()) {
+                mesh.sendFrame(node, frame, Transport.Way.AT_ONCE);
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.mule;
 
+import ringwatch.pipeline.check.mule.filter.ReadLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -207,6 +208,20 @@ class MuleOracleTest {
         assertThat(shapes).contains("strong by 1 + 0", "strong by 2 + 0", "weak by 2 + 0", "weak by 1 + 1");
     }
 
+    /** What a node tells may be lost, outdated on its way, ahead of the hearer, or meant for an earlier start. */
+    @Test
+    void agreesWhileNodesTellEachOtherTheLinksOfNeighbours() {
+        int told = 0;
+        for (long seed = 0; seed < WORLDS; seed++) {
+            var world = new World(seed, new EnumMap<>(Reason.class), (int) (seed % 3));
+            world.tellsLinks = true;
+            world.copiesFilters = seed % 4 == 0;
+            world.run();
+            told += world.told;
+        }
+        assertThat(told).isGreaterThan(WORLDS);
+    }
+
     private record Node(MuleCheck check, MemoryDisk disk) {}
 
     private final class World {
@@ -231,7 +246,10 @@ class MuleOracleTest {
         private final Set<Name> flaggedSuspects = new HashSet<>();
         private long keptPositions = Long.MAX_VALUE;
         private final List<BooleanSupplier> copies = new ArrayList<>();
-        private boolean copiesFilters;
+        private final List<List<ReadLinks>> tellings = new ArrayList<>();
+ private boolean tellsLinks;
+ private int told;
+ private boolean copiesFilters;
         private boolean liftsExemptions;
         private int adopted;
         private boolean isGraded;
@@ -309,7 +327,10 @@ class MuleOracleTest {
                 if (startsEarly && chance(15)) {
                     saveVoid();
                 }
-                save(nextEvent());
+                if (tellsLinks) {
+ tellLinks();
+}
+ save(nextEvent());
                 if (chance(10)) {
                     anyNode().check.save();
                 }
@@ -336,6 +357,18 @@ class MuleOracleTest {
             }
             assertThat(ended).as("checks ended with seed %d", seed).isEqualTo(begun);
             return ended;
+        }
+
+        private void tellLinks() {
+            if (chance(40)) {
+                var coming = account();
+                anyNode().check.filters().expectNeighbours(List.of(coming), tellings::add);
+                removals.add(new Event.Account(coming, customer(), null, null));
+            }
+            if (!tellings.isEmpty() && chance(60)) {
+                anyNode().check.filters().adoptLinks(tellings.get(tellings.size() - 1 - random.nextInt(1 + random.nextInt(tellings.size()))));
+                told++;
+            }
         }
 
         private void copyFilters() {
@@ -468,6 +501,7 @@ class MuleOracleTest {
                     () -> log.size() < upgradedAt ? 4 : 5,
                     LongStream::empty);
             LateCopy.expectAt(check.filters());
+ check.filters().awaitToldNeighboursIf(() -> tellsLinks);
             nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }
 

@@ -29,6 +29,9 @@ public final class Filters {
     /** A batch with more events is taken for part of an import, which no check follows closely. */
     private static final int MOST_LIVE_EVENTS = 1_000;
 
+ /** If one batch makes more new neighbours, each node reads their links itself. */
+ public static final int MOST_TOLD_NEIGHBOURS = 8;
+
     private final Keys keys;
     private final Thresholds limits;
     private final Optional<FilterFiles> files;
@@ -38,8 +41,10 @@ public final class Filters {
     private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
     private final SavedEvents.Sieve bearsOnFilters = new Following();
     private final Consumer<Saved> follow = this::follow;
-    private final Consumer<Saved> prefetch = this::prefetch;
-    private volatile Notices notices;
+    
+    private final ConfirmedClaims claims = new ConfirmedClaims(() -> this.notices.changes);
+
+ private volatile Notices notices;
     private volatile Generations generations;
     private AccountLoader loader;
 
@@ -50,6 +55,7 @@ public final class Filters {
     private @Nullable NoticeTape tape;
 
     private @Nullable Runnable onCopyWanted;
+    private BooleanSupplier isToldOfNeighbours = () -> false;
 
     /** With no files, nothing is stored, and exemptions and countries are left on the shards. Indexing files takes seconds. */
     public Filters(
@@ -85,6 +91,7 @@ public final class Filters {
         loader = newLoader();
         stored.ifPresent(image -> {
             notices.through = image.through;
+ notices.changes.onMissed(image.through);
             generations =
                     new Generations(context, new Filter(context, image.state, FilterImage.unpacked(image.filter)));
         });
@@ -103,6 +110,10 @@ public final class Filters {
 
     public AccountTable table() {
         return generations.table();
+    }
+
+    public ConfirmedClaims claims() {
+        return claims;
     }
 
     /** False only if the payee's row is certainly in none of the subject's high-risk countries, but for that of its IBAN. */
@@ -133,9 +144,22 @@ public final class Filters {
 
     /** These are not announced yet, and some may prove void. It changes nothing but speed. */
     public void onSaved(List<Saved> events) {
-        if (events.size() <= MOST_LIVE_EVENTS) {
-            SavedEvents.sift(events, keys, touchesMule, prefetch);
+        var neighbours = new ArrayList<Name>(0);
+        siftIfLive(events, saved -> {
+            var mule = Filter.muleOf(saved.event());
+            if (mule != null) {
+                readAhead(Level.MULE, mule, _ -> {});
+            }
+            addNewNeighbours(saved, neighbours);
+        });
+        if (neighbours.size() > MOST_TOLD_NEIGHBOURS || !isToldOfNeighbours.getAsBoolean()) {
+            expectNeighbours(neighbours);
         }
+    }
+
+    /** Before the first notice. While this says so, the links of a few new neighbours are read here only if they have not come by their notice. */
+    public void awaitToldNeighboursIf(BooleanSupplier areTold) {
+        isToldOfNeighbours = areTold;
     }
 
     /** The accounts that these transfers would make neighbours of a mule, and whose links would then have to be read. */
@@ -150,13 +174,28 @@ public final class Filters {
 
     /** Begins to read their links. It changes nothing but speed. */
     public void expectNeighbours(List<Name> accounts) {
-        accounts.forEach(account -> readAhead(Level.NEIGHBOUR, account));
+        expectNeighbours(accounts, _ -> {});
+    }
+
+    /** {@code then} gets each one's links, for other nodes. It is called under the lock. */
+    public void expectNeighbours(List<Name> accounts, Consumer<List<ReadLinks>> then) {
+        accounts.forEach(account -> readAhead(Level.NEIGHBOUR, account, then));
+    }
+
+    /** Takes links that another node has read. */
+    public void adoptLinks(List<ReadLinks> reads) {
+        notices.change(() -> generations.context.prefetch().adopt(reads));
     }
 
     public synchronized void onNotice(long through, List<Saved> events, Consumer<Consumer<Reads>> background) {
         notices.background = background;
         if (start < 0) {
             begin(through);
+        }
+        if (isToldOfNeighbours.getAsBoolean()) {
+            var neighbours = new ArrayList<Name>(0);
+            siftIfLive(events, saved -> addNewNeighbours(saved, neighbours));
+            expectNeighbours(neighbours);
         }
         take(through, events);
         notices.onTaken();
@@ -231,8 +270,10 @@ public final class Filters {
             // The legs of mules are here, but not those of accounts whose flags are still on their way.
             generations.all().forEach(Filter::expectNoFlag);
         }
-        SavedEvents.sift(events, keys, bearsOnFilters, follow);
-        notices.lastReference = Math.max(notices.lastReference, SavedEvents.lastReferenceRowIn(events));
+        long lastRow = SavedEvents.lastReferenceRowIn(events);
+ notices.changes.onMissed(lastRow);
+ SavedEvents.sift(events, keys, bearsOnFilters, follow);
+ notices.lastReference = Math.max(notices.lastReference, lastRow);
         notices.isCurrent = through >= notices.through;
         notices.through = Math.max(through, notices.through);
     }
@@ -319,27 +360,30 @@ public final class Filters {
             table().onLoaded(AccountTable.EXEMPTIONS);
         }
         notices.lastReference = notices.through;
-        start = through;
+ notices.changes.onMissed(notices.through);
+ start = through;
     }
 
     private boolean watches(long account) {
         return generations.watches(account);
     }
 
-    private void prefetch(Saved saved) {
-        if (saved.event() instanceof Event.Live live) {
-            expectNeighbours(newNeighboursIn(List.of(live.transfer())));
-        } else if (saved.event() instanceof Event.Flagged(Name mule, Flag flag, boolean remove)
-                && flag == Flag.MULE
-                && !remove) {
-            readAhead(Level.MULE, mule);
+    private void siftIfLive(List<Saved> events, Consumer<Saved> action) {
+        if (events.size() <= MOST_LIVE_EVENTS) {
+            SavedEvents.sift(events, keys, touchesMule, action);
         }
     }
 
-    private void readAhead(Level level, Name account) {
+    private void addNewNeighbours(Saved saved, List<Name> accounts) {
+        if (saved.event() instanceof Event.Live live) {
+            accounts.addAll(newNeighboursIn(List.of(live.transfer())));
+        }
+    }
+
+    private void readAhead(Level level, Name account, Consumer<List<ReadLinks>> then) {
         notices.change(() -> {
             if (!generations.isEmpty()) {
-                generations.context.prefetch().start(generations.newest().graph, level, account);
+                generations.context.prefetch().start(generations.newest().graph, level, account, then);
             }
         });
     }
@@ -377,7 +421,7 @@ public final class Filters {
                 notices.lastReference = saved.position();
                 notices.cutoff = saved.event() instanceof Event.Forgot forgot ? forgot.cutoff() : notices.cutoff;
                 table().add(saved);
-                generations.context.prefetch().follow(saved.event());
+                notices.changes.follow(saved);
             }
             generations.follow(saved);
         }
@@ -406,9 +450,7 @@ public final class Filters {
 
         @Override
         public IntPredicate among(ReferenceRows rows) {
-            boolean followsNames = !generations.context.prefetch().isEmpty()
-                    || !generations.all().allMatch(Filter::isEmpty);
-            return followsNames ? _ -> true : rows.inCountry(table()::tracks);
+            return generations.all().allMatch(Filter::isEmpty) ? rows.inCountry(table()::tracks) : _ -> true;
         }
     }
 }

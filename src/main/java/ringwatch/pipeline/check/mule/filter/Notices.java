@@ -18,7 +18,9 @@ final class Notices {
     /** Reference data is the same here as at {@link #through}. Nodes that read it as of here ask alike, and share the answer. */
     long lastReference;
 
-    volatile long count;
+    final LastChanges changes = new LastChanges();
+
+ volatile long count;
 
     /** The last that an event brought since the start. */
     Cutoff cutoff = Cutoff.NONE;

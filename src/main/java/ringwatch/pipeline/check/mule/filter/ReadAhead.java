@@ -4,25 +4,28 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.cluster.reads.Question;
 import ringwatch.store.reference.Span;
 
 /**
- * Reads the links of a new mule, or of a mule's new neighbour, before the event is announced: when it is saved, or when its
- * transfer arrives at any node. Every check above that event needs them, and they take up to four rounds. An answer is kept until an event names its
- * subject. Used under the lock.
+ * Reads the links of a new mule, or of a mule's new neighbour, before the event is announced, or takes what another node has read. Every
+ * check above that event needs them, and they take up to four rounds. An answer counts until an event names its subject. Used under the
+ * lock.
  */
 final class ReadAhead {
     private static final int MAX_ANSWERS = 1_024;
 
     /** Longer lists are left to the filter, whose reads are paced. */
     private static final int MAX_RELATIVES = 32;
+
+    /** Of one account's links, so that they make a small message. */
+    private static final int MOST_TOLD = 64;
 
     private record Topic(Level.Kind kind, Name name) {}
 
@@ -59,77 +62,113 @@ final class ReadAhead {
         this.notices = notices;
     }
 
-    /** For an account that is about to enter as a mule or as a neighbour. */
-    void start(LinkGraph graph, Level level, Name account) {
-        // The oldest have long been used. The latest may not even be answered yet.
-        while (slots.size() >= MAX_ANSWERS / 2) {
-            slots.pollFirstEntry();
-        }
+    /** For an account that is about to enter as a mule or as a neighbour. {@code then} gets what had to be read, once it all has. */
+    void start(LinkGraph graph, Level level, Name account, Consumer<List<ReadLinks>> then) {
+        makeRoom();
         if (notices.isCurrent && (level == Level.MULE || !graph.hasLeg(account))) {
-            read(graph, level, account);
+            new Chain(graph, then).read(level, account);
+        }
+    }
+
+    /** Takes another node's reads, which may be as of a notice that is still to come here. */
+    void adopt(List<ReadLinks> reads) {
+        makeRoom();
+        for (var read : reads) {
+            var slot = new Slot(read.position());
+            slot.answer = read.relatives();
+            var topic = new Topic(read.kind(), read.name());
+            if (slots.size() < MAX_ANSWERS && current(topic) == null) {
+                slots.putLast(topic, slot);
+            }
         }
     }
 
     /** The read of the first page of a name's relatives over a span that ends now, if there is one. */
     @Nullable
     Slot find(Level.Kind kind, Name name, Span span) {
-        var slot = slots.isEmpty() ? null : slots.get(new Topic(kind, name));
-        return slot != null && slot.readAt <= span.from() ? slot : null;
+        return slotFrom(new Topic(kind, name), span.from());
     }
 
-    /** Whether no event could outdate anything here. */
-    boolean isEmpty() {
-        return slots.isEmpty();
+    private @Nullable Slot current(Topic topic) {
+        return slotFrom(topic, notices.through);
     }
 
-    void follow(Event event) {
-        switch (event) {
-            case Event.Account row -> forget(row.account(), row.customer());
-            case Event.Identifier given -> forget(given.customer(), given.identifier());
-            case Event.Flagged flagged when flagged.flag() != Flag.MULE -> forget(flagged.subject(), null);
-            case Event.Payment _,
-                    Event.Flagged _,
-                    Event.HighRisk _,
-                    Event.Numbered _,
-                    Event.Setting _,
-                    Event.Access _,
-                    Event.Handling _,
-                    Event.Upkeep _ -> {}
+    private @Nullable Slot slotFrom(Topic topic, long position) {
+        var slot = slots.isEmpty() ? null : slots.get(topic);
+        return slot != null && slot.readAt <= notices.through && notices.changes.isAlikeAt(topic.name, slot.readAt, position)
+                ? slot
+                : null;
+    }
+
+    /** The oldest have long been used. The latest may not even be answered yet. */
+    private void makeRoom() {
+        while (slots.size() >= MAX_ANSWERS / 2) {
+            slots.pollFirstEntry();
         }
     }
 
-    private void read(LinkGraph graph, Level level, Name name) {
-        var slot = new Slot(notices.lastReference);
-        if (slots.size() >= MAX_ANSWERS || slots.putIfAbsent(new Topic(level.kind(), name), slot) != null) {
-            return;
+    /** The reads that one account leads to. It goes on through those that are answered already. */
+    private final class Chain {
+        private final LinkGraph graph;
+        private final Consumer<List<ReadLinks>> then;
+        private final Set<Topic> met = new HashSet<>();
+        private final List<ReadLinks> made = new ArrayList<>();
+        private int unanswered;
+
+        Chain(LinkGraph graph, Consumer<List<ReadLinks>> then) {
+            this.graph = graph;
+            this.then = then;
         }
-        var question =
-                new LoadQuestions.Related(level.kind(), name, null, Span.at(slot.readAt), Question.Lane.QUICK, true);
-        notices.askInAHurry(keys.shard(name), question, found -> {
-            slot.answer = found;
-            if (found.page().names().size() <= MAX_RELATIVES) {
-                found.page().names().forEach(relative -> readOn(graph, level.outer(), relative));
+
+        void read(Level level, Name name) {
+            var topic = new Topic(level.kind(), name);
+            var known = current(topic);
+            if (!met.add(topic)) {
+                return;
+            } else if (known == null && slots.size() < MAX_ANSWERS) {
+                ask(level, topic);
+            } else if (known != null && known.answer != null) {
+                readOnFrom(level, known.answer);
             }
-            slot.waiting.forEach(then -> then.accept(found));
-            slot.waiting.clear();
-        });
-    }
-
-    private void readOn(LinkGraph graph, Level level, Name name) {
-        if (level.kind() != Level.Kind.ACCOUNT && graph.newest(level, name) == EntryLog.NONE) {
-            read(graph, level, name);
         }
-        if (level.kind() == Level.Kind.CUSTOMER) {
-            readOn(graph, level.outer().outer(), name);
-        }
-    }
 
-    private void forget(Name one, @Nullable Name other) {
-        if (!slots.isEmpty()) {
-            for (var kind : Level.Kind.values()) {
-                slots.remove(new Topic(kind, one));
-                slots.remove(new Topic(kind, other == null ? one : other));
+        private void ask(Level level, Topic topic) {
+            var slot = new Slot(notices.through);
+            slots.putLast(topic, slot);
+            unanswered++;
+            var question = new LoadQuestions.Related(
+                    topic.kind, topic.name, null, Span.at(notices.lastReference), Question.Lane.QUICK, true);
+            notices.askInAHurry(keys.shard(topic.name), question, found -> {
+                slot.answer = found;
+                if (isShort(found) && made.size() < MOST_TOLD) {
+                    made.add(new ReadLinks(topic.kind, topic.name, slot.readAt, found));
+                }
+                readOnFrom(level, found);
+                slot.waiting.forEach(waiter -> waiter.accept(found));
+                slot.waiting.clear();
+                if (--unanswered == 0) {
+                    then.accept(made);
+                }
+            });
+        }
+
+        private void readOnFrom(Level level, LoadQuestions.Relatives found) {
+            if (isShort(found)) {
+                found.page().names().forEach(relative -> readOn(level.outer(), relative));
             }
+        }
+
+        private void readOn(Level level, Name name) {
+            if (level.kind() != Level.Kind.ACCOUNT && graph.newest(level, name) == EntryLog.NONE) {
+                read(level, name);
+            }
+            if (level.kind() == Level.Kind.CUSTOMER) {
+                readOn(level.outer().outer(), name);
+            }
+        }
+
+        private static boolean isShort(LoadQuestions.Relatives found) {
+            return found.page().names().size() <= MAX_RELATIVES;
         }
     }
 }

@@ -13,8 +13,13 @@ sealed interface Claim extends Question<Boolean> {
 
     boolean holdsIn(ReferenceData reference);
 
-    @WireId(511)
+ /** The same at no position. */
+ Claim timeless();
+
+ @WireId(511)
     record Owned(Name subject, Name customer, long position) implements Claim {
+@Override public Claim timeless() { return new Owned(subject, customer, 0); }
+
         @Override
         public boolean holdsIn(ReferenceData reference) {
             return customer.equals(reference.account(subject, Span.at(position)).customer());
@@ -24,6 +29,8 @@ sealed interface Claim extends Question<Boolean> {
     /** The customer holds the identifier, which is not exempt. */
     @WireId(512)
     record Held(Name subject, Name customer, long position) implements Claim {
+@Override public Claim timeless() { return new Held(subject, customer, 0); }
+
         @Override
         public boolean holdsIn(ReferenceData reference) {
             return reference.isHeldBy(subject, customer, position)
@@ -33,6 +40,8 @@ sealed interface Claim extends Question<Boolean> {
 
     @WireId(513)
     record NotExempt(Name subject, long position) implements Claim {
+@Override public Claim timeless() { return new NotExempt(subject, 0); }
+
         @Override
         public boolean holdsIn(ReferenceData reference) {
             return !reference.isExempt(subject, position);

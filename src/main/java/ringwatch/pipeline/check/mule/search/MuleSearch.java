@@ -136,8 +136,8 @@ public final class MuleSearch extends PathSearch {
                     (_, agenda) -> new StrongPathSearch(keys, filters, subject, lists, agenda).begin(),
                     done);
             var search = new MuleSearch(keys, filters, subject, lists, new Agenda(turns, subject, null), grading);
-            search.begin();
-            search.agenda.start(reads, search::onEnded);
+            search.agenda.add(search::begin);
+ search.agenda.start(reads, search::onEnded);
         }
     }
 
