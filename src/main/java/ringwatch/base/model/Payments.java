@@ -24,7 +24,8 @@ public final class Payments {
         var byPayer = in.stream().collect(groupingBy(Transfer::payer)).values();
         var half = sum(in).shiftRight(1);
         return byPayer.size() >= Rules.FUNNELS_PAYERS
-                && byPayer.size() >= 2 * out.stream().map(Transfer::payee).distinct().count()
+                && byPayer.size()
+                        >= 2 * out.stream().map(Transfer::payee).distinct().count()
                 && byPayer.stream().allMatch(ofOne -> sum(ofOne).compareTo(half) <= 0);
     }
 }

@@ -1,11 +1,11 @@
 package ringwatch.cluster.mesh;
 
-import java.util.function.Supplier;
 import com.esotericsoftware.kryo.io.Input;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Encoder;

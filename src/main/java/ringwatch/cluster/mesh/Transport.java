@@ -1,8 +1,8 @@
 package ringwatch.cluster.mesh;
 
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import ringwatch.base.model.Member;
 
 /**

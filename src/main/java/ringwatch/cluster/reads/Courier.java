@@ -118,7 +118,7 @@ final class Courier {
         this.batchSize = isQuick ? 256 : 16;
         this.window = isQuick ? 256 : 16;
         this.sweepNanos = Nanos.millis(isQuick ? 5 : 25);
- this.overdueNanos = 3 * sweepNanos;
+        this.overdueNanos = 3 * sweepNanos;
     }
 
     void ask(Job job, Groups groups, int shard, Question<?> question, Consumer<?> taker) {
@@ -171,7 +171,7 @@ final class Courier {
         }
         if (batch != null) {
             forget(leaving, batch);
- batch.heldBy.rem(attempt.node);
+            batch.heldBy.rem(attempt.node);
             batch.take(replies.answers(), shards.failureLog());
             if (batch.isWanted()) {
                 onHandedBack(batch, attempt.node, replies.behind(), now);
@@ -264,7 +264,7 @@ final class Courier {
         credit = Math.min(credit + 1, MOST_HEDGES * HEDGE_COST);
         batchesSent++;
         boolean awaitsPacket = lane == Lane.QUICK && !batch.isUrgent && node != shards.self();
-        if (!awaitsPacket || batch.isAlone || !batch.isBrief() ) {
+        if (!awaitsPacket || batch.isAlone || !batch.isBrief()) {
             send(batch, node, Sent.FIRST, now);
         } else if (joinsEarlier(batch, node, now)) {
             return;
@@ -280,7 +280,10 @@ final class Courier {
     /** A message costs its two nodes more than its questions do, and these leave just as soon in another. One that is overdue may have been given up. */
     private boolean joinsEarlier(QuestionBatch batch, int node, long now) {
         var earlier = leaving[batch.group.number()];
-        return earlier != null && now - earlier.dueNanos < overdueNanos && earlier.heldBy.contains(node) && earlier.takeIn(batch);
+        return earlier != null
+                && now - earlier.dueNanos < overdueNanos
+                && earlier.heldBy.contains(node)
+                && earlier.takeIn(batch);
     }
 
     private Label hand(QuestionBatch batch, int node, long now) {
@@ -324,8 +327,8 @@ final class Courier {
 
     private void sendEmpty(Attempt attempt, boolean isReminder) {
         // Questions may have joined the batch, and its reminder must wait for the writer as long as it does.
- long index = attempt.batch == null ? attempt.index : attempt.batch.index();
- var asks = new Asks(labels.apply(attempt.id), isReminder, index, new long[0], new int[0], Slots.NONE);
+        long index = attempt.batch == null ? attempt.index : attempt.batch.index();
+        var asks = new Asks(labels.apply(attempt.id), isReminder, index, new long[0], new int[0], Slots.NONE);
         shards.count(asks, Sent.PING);
         shards.send(attempt.node, asks);
     }
@@ -463,7 +466,8 @@ final class Courier {
 
     /** Every check waits for these few, and their loop sends too little else to earn them hedges. So they need no budget. */
     private void hedgeForAll(QuestionBatch batch) {
-        long hedgeNanos = earlyHedgeNanos(); loop.after(hedgeNanos, () -> {
+        long hedgeNanos = earlyHedgeNanos();
+        loop.after(hedgeNanos, () -> {
             if (batch.heldBy.size() == 1 && batch.isWanted()) {
                 var _ = hedge(batch, hedgeNanos, loop.nowNanos());
             }

@@ -1,17 +1,16 @@
 package ringwatch.serve.casework;
 
-import ringwatch.base.model.Payments;
 import static ringwatch.base.model.Payments.sum;
 import static ringwatch.serve.casework.Sentence.count;
 import static ringwatch.serve.casework.Sentence.span;
 
-import java.math.BigInteger;
 import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Payments;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.casework.CaseFile.Exhibit;
@@ -91,6 +90,4 @@ record PassExplanation() implements Explanation.Graded {
     private static int distinct(List<Transfer> legs, Function<Transfer, Name> end) {
         return (int) legs.stream().map(end).distinct().count();
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package ringwatch.cluster.reads;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.ManualLoop;
@@ -197,7 +197,8 @@ final class Fleet {
         }
 
         @Override
-        public void send(int to, byte[] frame, Way way) { if (way == Way.QUESTION) {
+        public void send(int to, byte[] frame, Way way) {
+            if (way == Way.QUESTION) {
                 var bytes = ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN);
                 int at = frame.length - Integer.BYTES;
                 bytes.putInt(at, bytes.getInt(at) + heldMicros);

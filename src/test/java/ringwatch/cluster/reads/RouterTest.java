@@ -72,7 +72,7 @@ class RouterTest {
         assertThat(asker.shards.messagesSent(Sent.FIRST)).isEqualTo(2);
 
         for (int i = 0; i < SocketDesk.MOST_QUESTIONS + 1; i++) {
-            
+
             ask(new Job(0), Lane.QUICK);
             fleet.clock.runFor(Nanos.micros(100));
         }
@@ -112,7 +112,8 @@ class RouterTest {
         assertThat(waitedMillis).hasSize(2);
     }
 
-    @Test void answersThatWouldOverfillOneFrameAllArrive() {
+    @Test
+    void answersThatWouldOverfillOneFrameAllArrive() {
         var reads = asker.shards.quick().getFirst().reads(new Job(0));
         var sizes = new ArrayList<Integer>();
 

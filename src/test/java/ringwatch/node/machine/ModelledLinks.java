@@ -1,6 +1,5 @@
 package ringwatch.node.machine;
 
-import java.util.function.Supplier;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
@@ -27,8 +27,8 @@ final class ModelledLinks implements Transport {
     private static final double RECEIVE_MICROS = 18;
     private static final double TUNNEL_MICROS = 45;
 
-/** At each end, for all that routes and tracks a message or its reply. */
- private static final double FRAME_MICROS = 6;
+    /** At each end, for all that routes and tracks a message or its reply. */
+    private static final double FRAME_MICROS = 6;
 
     final Loop sockets;
     long packets;
@@ -71,7 +71,7 @@ final class ModelledLinks implements Transport {
     public void send(int to, byte[] frame, Way way) {
         switch (way) {
             case QUESTION -> link(to).add(() -> frame, Haste.NEXT_PACKET);
- case URGENT_QUESTION -> link(to).add(() -> frame, Haste.URGENT);
+            case URGENT_QUESTION -> link(to).add(() -> frame, Haste.URGENT);
             default -> send(to, frame);
         }
     }
@@ -128,7 +128,7 @@ final class ModelledLinks implements Transport {
 
         void add(Supplier<byte[]> frame, Haste haste) {
             machine.spend(FRAME_MICROS);
- frames.add(new Frame(frame, clock.nowNanos()));
+            frames.add(new Frame(frame, clock.nowNanos()));
             hastiest = haste == Haste.URGENT ? haste : hastiest;
             if (haste == Haste.URGENT && turns.hasCredit(clock.nowNanos())) {
                 sockets.execute(this::flush);
@@ -148,28 +148,28 @@ final class ModelledLinks implements Transport {
 
         private void flush() {
             var packet = frames.stream().map(this::noteHold).toList();
- if (packet.isEmpty()) {
+            if (packet.isEmpty()) {
                 return;
             }
             frames = new ArrayList<>();
             hastiest = Haste.NEXT_PACKET;
-            
+
             turns.onSent(clock.nowNanos());
             packets++;
             var other = others.apply(to);
             emit(() -> other.absorb(other.sockets, () -> {
                 other.link(self).turns.onHeard();
- other.machine.spend(FRAME_MICROS * packet.size());
+                other.machine.spend(FRAME_MICROS * packet.size());
                 packet.forEach(frame -> other.receiver.receive(self, frame));
             }));
         }
 
         private byte[] noteHold(Frame frame) {
- var bytes = ByteBuffer.wrap(frame.bytes.get()).order(ByteOrder.LITTLE_ENDIAN);
+            var bytes = ByteBuffer.wrap(frame.bytes.get()).order(ByteOrder.LITTLE_ENDIAN);
             int at = bytes.limit() - Integer.BYTES;
             long heldNanos = Math.min(clock.nowNanos() - frame.sinceNanos, Turns.LONGEST_HOLD_NANOS);
             bytes.putInt(at, bytes.getInt(at) + (int) (heldNanos / 1000));
- return bytes.array();
+            return bytes.array();
         }
     }
 }

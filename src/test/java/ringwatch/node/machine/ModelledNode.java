@@ -110,7 +110,6 @@ final class ModelledNode {
                 if (clock.nowNanos() - offeredNanos >= UPLINK_PATIENCE_NANOS) {
                     offer();
                 }
-                
             });
         });
     }
@@ -122,9 +121,9 @@ final class ModelledNode {
             machine.spend(70 * transfers);
             front.execute(() -> {
                 if (random.nextDouble() < NEW_NEIGHBOURS * transfers) {
- readNeighbour(4);
- }
- var routers = shards.quick();
+                    readNeighbour(4);
+                }
+                var routers = shards.quick();
                 long firstNanos = routers.getFirst().loop().queueDelayNanos();
                 long secondNanos = routers.getLast().loop().queueDelayNanos();
                 boolean toFirst = firstNanos == secondNanos ? random.nextInt(5) < 3 : firstNanos < secondNanos;

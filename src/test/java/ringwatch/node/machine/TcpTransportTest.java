@@ -214,7 +214,8 @@ class TcpTransportTest {
         }
     }
 
-    @Test void aQuestionLearnsHowLongItWaitedForItsPacket() throws InterruptedException {
+    @Test
+    void aQuestionLearnsHowLongItWaitedForItsPacket() throws InterruptedException {
         var heard = new LinkedBlockingQueue<Integer>();
         try (var sender = new TcpTransport(CLUSTER, lower, Optional.empty());
                 var receiver = new TcpTransport(CLUSTER, higher, Optional.empty())) {

@@ -1,11 +1,11 @@
 package ringwatch.pipeline.check.mule;
 
-import ringwatch.base.model.Name;
-import ringwatch.base.loop.Nanos;
-import ringwatch.base.loop.Coalescer;
 import java.util.ArrayList;
 import java.util.List;
+import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
+import ringwatch.base.loop.Nanos;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;

@@ -1,7 +1,7 @@
 package ringwatch.pipeline.check.pass;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,43 +11,73 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.HeadStart;
 import ringwatch.pipeline.check.RecentLegs;
 import ringwatch.store.Direction;
+import ringwatch.store.Edge;
+import ringwatch.store.Ref;
 
-/** Screens a transfer at the base. If its payer has had further parts since, which is rare, it is screened again at its notice. */
+/**
+ * Screens a transfer at the base. If its payer has had further parts since, as most have that pass money on, it fetches the earlier ones once
+ * the transfer is saved. It then screens them all at the notice, with no question.
+ */
 final class EarlyScreen implements HeadStart {
     private final PassCheck check;
     private final Screen screen;
-    private boolean hasRecentParts = true;
+    private final int shard;
+    private final List<Edge> recentParts = new ArrayList<>(0);
+    private @Nullable RecentLegs recent;
     private Screen.@Nullable Result result;
+    private @Nullable List<Edge> earlierParts;
     private @Nullable Runnable awaiting;
 
-    EarlyScreen(PassCheck check, Screen screen) {
+    EarlyScreen(PassCheck check, Screen screen, int shard, Reads asOfBase) {
         this.check = check;
         this.screen = screen;
+        this.shard = shard;
+        asOfBase.ask(shard, screen, answer -> {
+            result = answer;
+            goOnIfAwaited();
+        });
     }
 
-    void onAnswer(Screen.Result answer) {
-        result = answer;
-        if (awaiting != null) {
-            awaiting.run();
+    @Override
+    public void onSaved(long position, RecentLegs legs, Reads asOfBase) {
+        recent = legs;
+        recentParts.addAll(legs.within(screen.band(Direction.OUT), position));
+        recentParts.addAll(legs.within(screen.band(Direction.IN), position));
+        if (!recentParts.isEmpty() && !isFinal()) {
+            asOfBase.ask(shard, screen.allParts(), found -> {
+                earlierParts = found.edges();
+                goOnIfAwaited();
+            });
         }
     }
 
     @Override
-    public void onSaved(long position, RecentLegs recent, Reads reads) {
-        var parts = new LongArrayList();
-        recent.find(screen.band(Direction.OUT), position, parts);
-        recent.find(screen.band(Direction.IN), position, parts);
-        hasRecentParts = !parts.isEmpty();
+    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
+        awaiting = null;
+        var legs = recent;
+        if (legs == null) {
+            check.judge(subject, reads, done);
+        } else if (result != null && (recentParts.isEmpty() || isFinal())) {
+            check.goOn(subject, result, reads, done);
+        } else if (earlierParts != null) {
+
+            var parts = new ArrayList<>(earlierParts);
+            recentParts.stream()
+                    .filter(part -> !legs.isVoid(Ref.position(part.ref())))
+                    .forEach(parts::add);
+            check.goOn(subject, screen.among(parts), reads, done);
+        } else {
+            awaiting = () -> judge(subject, reads, done);
+        }
     }
 
-    @Override
-    public void judge(Subject subject, Reads reads, Consumer<Optional<Evidence>> done) {
-        if (hasRecentParts && (result == null || !result.isFinal())) {
-            check.judge(subject, reads, done);
-        } else if (result == null) {
-            awaiting = () -> check.goOn(subject, Objects.requireNonNull(result), reads, done);
-        } else {
-            check.goOn(subject, result, reads, done);
+    private boolean isFinal() {
+        return result != null && result.isFinal();
+    }
+
+    private void goOnIfAwaited() {
+        if (awaiting != null) {
+            awaiting.run();
         }
     }
 }

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.pass;
 
-import ringwatch.base.model.Payments;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Payments;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Twin;

@@ -69,12 +69,7 @@ public final class PassCheck implements Check {
     @Override
     public @Nullable HeadStart headStart(Subject atBase, Reads reads) {
         var screen = screenOf(atBase, atBase.position());
-        if (screen == null) {
-            return null;
-        }
-        var early = new EarlyScreen(this, screen);
-        reads.ask(keys.shard(screen.payer()), screen, early::onAnswer);
-        return early;
+        return screen == null ? null : new EarlyScreen(this, screen, keys.shard(screen.payer()), reads);
     }
 
     @Override

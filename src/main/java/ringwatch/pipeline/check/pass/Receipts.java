@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.pass;
 
-import ringwatch.pipeline.check.grade.Description;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
@@ -9,6 +8,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.grade.Description;
 import ringwatch.store.Direction;
 import ringwatch.store.Edge;
 import ringwatch.store.Edges;
@@ -42,6 +42,7 @@ record Receipts(Name account, long minAmount, long minTime, long maxTime, long f
                         ? List.of()
                         : edges.select(
                                 new Selection(band, Selection.Order.ANY, Parts.MOST + 1, forgottenThrough), position),
-                description.exempt(), description.country());
+                description.exempt(),
+                description.country());
     }
 }

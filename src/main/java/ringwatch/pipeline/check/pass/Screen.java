@@ -8,6 +8,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
+import ringwatch.pipeline.check.grade.Activity;
 import ringwatch.store.Direction;
 import ringwatch.store.Edge;
 import ringwatch.store.Edges;
@@ -58,6 +59,31 @@ record Screen(
 
     Edges.Band band(Direction direction) {
         return new Edges.Band(payer, direction, Parts.leastAmount(amount), Transfer.MAX_AMOUNT_MINOR, minTime, time);
+    }
+
+    /** Asks for the parts themselves, or for enough of them to be too many. */
+    Activity allParts() {
+        return new Activity(
+                payer,
+                Parts.leastAmount(amount),
+                minTime,
+                time,
+                Selection.Order.ANY,
+                Parts.MOST,
+                forgottenThrough,
+                through);
+    }
+
+    /** Takes what {@link #allParts} gives, with any later parts. */
+    Result among(List<Edge> parts) {
+        return by(selection -> {
+            for (var part : parts) {
+                if (part.direction() == selection.band().direction()) {
+                    selection.offer(part.other(), part.amountMinor(), part.timeMicros(), part.ref());
+                }
+            }
+            return selection.edges();
+        });
     }
 
     /** {@code selector} fills a selection from the payer's edges. */

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.pass;
 
-import ringwatch.base.model.Payments;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Collections;
@@ -8,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import ringwatch.base.model.Rules;
+import ringwatch.base.model.Payments;
 
 /**
  * What an account received from some moment until just before one of its payments, and what it paid after that moment.

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.pipeline.check.grade.Description;
 import static ringwatch.store.Edges.Slice.STRIDE;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -17,6 +16,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.check.RecentLegs;
+import ringwatch.pipeline.check.grade.Description;
 import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges;

@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.pipeline.check.grade.Description;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapBudget;
@@ -11,13 +10,13 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.grade.Description;
 import ringwatch.pipeline.check.grade.Exemptions;
 import ringwatch.pipeline.check.grade.Standing;
 import ringwatch.store.Edges;
 import ringwatch.store.Facts;
 import ringwatch.store.TransferCache;
 import ringwatch.store.reference.ReferenceData;
-import ringwatch.store.reference.Span;
 
 /** The questions that searches ask of a shard, and this node's answers. Shards keep nothing between questions. */
 final class ShardQuestions {
@@ -39,8 +38,6 @@ final class ShardQuestions {
             return new ExemptAmong(new long[] {account}, position, Lane.QUICK);
         }
     }
-
-    
 
     private final Keys keys;
     private final Edges edges;
@@ -72,7 +69,10 @@ final class ShardQuestions {
         var transfers = new TransferCache(facts, CACHED_TRANSFERS);
         Standing.serve(answers, keys, facts, transfers);
         answers.serve(TransferAt.class, Transfer.class, (shard, question) -> transfers.at(shard, question.position));
-        answers.serve(Describe.class, Description.class, (_, question) -> Description.of(question.account, question.position, reference));
+        answers.serve(
+                Describe.class,
+                Description.class,
+                (_, question) -> Description.of(question.account, question.position, reference));
         answers.serve(
                 ExemptAmong.class,
                 long[].class,
@@ -113,6 +113,4 @@ final class ShardQuestions {
     private boolean isExempt(long key, long position) {
         return !reference.exemptAccounts(key, position).isEmpty();
     }
-
-    
 }

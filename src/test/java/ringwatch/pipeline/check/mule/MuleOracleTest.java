@@ -1,6 +1,5 @@
 package ringwatch.pipeline.check.mule;
 
-import ringwatch.pipeline.check.mule.filter.ReadLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -41,6 +40,7 @@ import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.LateCopy;
+import ringwatch.pipeline.check.mule.filter.ReadLinks;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.reference.ReferenceData;
@@ -247,9 +247,9 @@ class MuleOracleTest {
         private long keptPositions = Long.MAX_VALUE;
         private final List<BooleanSupplier> copies = new ArrayList<>();
         private final List<List<ReadLinks>> tellings = new ArrayList<>();
- private boolean tellsLinks;
- private int told;
- private boolean copiesFilters;
+        private boolean tellsLinks;
+        private int told;
+        private boolean copiesFilters;
         private boolean liftsExemptions;
         private int adopted;
         private boolean isGraded;
@@ -328,9 +328,9 @@ class MuleOracleTest {
                     saveVoid();
                 }
                 if (tellsLinks) {
- tellLinks();
-}
- save(nextEvent());
+                    tellLinks();
+                }
+                save(nextEvent());
                 if (chance(10)) {
                     anyNode().check.save();
                 }
@@ -366,7 +366,11 @@ class MuleOracleTest {
                 removals.add(new Event.Account(coming, customer(), null, null));
             }
             if (!tellings.isEmpty() && chance(60)) {
-                anyNode().check.filters().adoptLinks(tellings.get(tellings.size() - 1 - random.nextInt(1 + random.nextInt(tellings.size()))));
+                anyNode()
+                        .check
+                        .filters()
+                        .adoptLinks(tellings.get(
+                                tellings.size() - 1 - random.nextInt(1 + random.nextInt(tellings.size()))));
                 told++;
             }
         }
@@ -501,7 +505,7 @@ class MuleOracleTest {
                     () -> log.size() < upgradedAt ? 4 : 5,
                     LongStream::empty);
             LateCopy.expectAt(check.filters());
- check.filters().awaitToldNeighboursIf(() -> tellsLinks);
+            check.filters().awaitToldNeighboursIf(() -> tellsLinks);
             nodes.add(new Node(graph.restart(check, log.subList(log.size() - replayed, log.size())), disk));
         }
 

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.check.pass;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Optional;
 import ringwatch.base.model.Event;
@@ -24,6 +25,7 @@ final class Books {
     final PassCheck check;
     final LogTail tail;
     final Oracle oracle = new Oracle();
+    final LongArrayList voids = new LongArrayList();
     long position;
     private int transfers;
 
@@ -48,6 +50,17 @@ final class Books {
         var transfer = new Transfer(
                 Name.of("T" + ++transfers), Name.of(payer), Name.of(payee), amountMinor, timeMicros, false, null);
         return graph.subjectOf(save(new Event.Live(transfer)));
+    }
+
+    /** The log shows a transfer, where the graph gets no leg. */
+    void resend(String payer, String payee, long amountMinor, long timeMicros) {
+        var saved = graph.save(new Event.TokenRevoked(""));
+        var transfer =
+                new Transfer(Name.of("T1"), Name.of(payer), Name.of(payee), amountMinor, timeMicros, false, null);
+        oracle.add(saved);
+        position = saved.position();
+        tail.onSaved(List.of(new Saved(position, new Event.Live(transfer))));
+        voids.add(position);
     }
 
     /** Imports a payment's copy under another id. */

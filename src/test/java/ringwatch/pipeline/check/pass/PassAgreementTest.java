@@ -37,6 +37,16 @@ final class PassAgreementTest {
     }
 
     @Test
+    void aHeadStartCountsNoVoidPart() {
+        IntStream.range(0, WORLDS / 3)
+                .parallel()
+                .forEach(seed ->
+                        new World(seed, new Keys(seed, 4), true).withVoids().run());
+
+        assertThat(seen).containsKey("after a head start");
+    }
+
+    @Test
     void countsTwinsAsTheOracleDoes() {
         IntStream.range(0, WORLDS / 3)
                 .parallel()
@@ -64,6 +74,7 @@ final class PassAgreementTest {
         private final int span;
         private final long unit;
         private boolean withTwins;
+        private boolean withVoids;
 
         World(int seed, Keys keys, boolean isExact) {
             this.seed = seed;
@@ -74,6 +85,11 @@ final class PassAgreementTest {
             span = random.nextBoolean() ? 12 : 500;
             // Sums of the largest amounts overflow a long.
             unit = random.nextInt(8) == 0 ? 4_000_000_000_000_000L : random.nextInt(1, 4);
+        }
+
+        World withVoids() {
+            withVoids = true;
+            return this;
         }
 
         World withTwins() {
@@ -99,6 +115,9 @@ final class PassAgreementTest {
         private Subject pay() {
             if (random.nextInt(15) == 0) {
                 changeTheWorld();
+            }
+            if (withVoids && random.nextInt(3) == 0) {
+                books.resend(account(), account(), unit * 10 * random.nextInt(4, 12), random.nextInt(span));
             }
             long time = random.nextInt(span);
             long amount = unit * (random.nextInt(4) == 0 ? random.nextInt(1, 250) : 10 * random.nextInt(4, 12));
@@ -146,6 +165,7 @@ final class PassAgreementTest {
             var verdicts = new ArrayList<Optional<Evidence>>();
             start.onSaved(subject.position(), books.tail.above(base), reads);
             books.graph.announce();
+            books.tail.onAnnounced(books.voids.toLongArray());
             if (random.nextBoolean()) {
                 reads.runRound();
             }

@@ -1,11 +1,11 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -21,7 +21,9 @@ final class CheckReport {
 
         String workClass() {
             int probes = meter.probes;
-            var size = probes == 0 ? "" : probes <= 3 ? " A to 3" : probes <= 15 ? " B to 15" : probes <= 100 ? " C to 100" : " D more";
+            var size = probes == 0
+                    ? ""
+                    : probes <= 3 ? " A to 3" : probes <= 15 ? " B to 15" : probes <= 100 ? " C to 100" : " D more";
             return check + " " + finding + size;
         }
 

@@ -1,10 +1,10 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;

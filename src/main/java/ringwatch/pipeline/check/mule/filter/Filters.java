@@ -11,7 +11,6 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Saved;
@@ -29,8 +28,8 @@ public final class Filters {
     /** A batch with more events is taken for part of an import, which no check follows closely. */
     private static final int MOST_LIVE_EVENTS = 1_000;
 
- /** If one batch makes more new neighbours, each node reads their links itself. */
- public static final int MOST_TOLD_NEIGHBOURS = 8;
+    /** If one batch makes more new neighbours, each node reads their links itself. */
+    public static final int MOST_TOLD_NEIGHBOURS = 8;
 
     private final Keys keys;
     private final Thresholds limits;
@@ -41,10 +40,10 @@ public final class Filters {
     private final SavedEvents.Sieve touchesMule = (_, payer, payee) -> watches(payer) || watches(payee);
     private final SavedEvents.Sieve bearsOnFilters = new Following();
     private final Consumer<Saved> follow = this::follow;
-    
+
     private final ConfirmedClaims claims = new ConfirmedClaims(() -> this.notices.changes);
 
- private volatile Notices notices;
+    private volatile Notices notices;
     private volatile Generations generations;
     private AccountLoader loader;
 
@@ -91,7 +90,7 @@ public final class Filters {
         loader = newLoader();
         stored.ifPresent(image -> {
             notices.through = image.through;
- notices.changes.onMissed(image.through);
+            notices.changes.onMissed(image.through);
             generations =
                     new Generations(context, new Filter(context, image.state, FilterImage.unpacked(image.filter)));
         });
@@ -271,9 +270,9 @@ public final class Filters {
             generations.all().forEach(Filter::expectNoFlag);
         }
         long lastRow = SavedEvents.lastReferenceRowIn(events);
- notices.changes.onMissed(lastRow);
- SavedEvents.sift(events, keys, bearsOnFilters, follow);
- notices.lastReference = Math.max(notices.lastReference, lastRow);
+        notices.changes.onMissed(lastRow);
+        SavedEvents.sift(events, keys, bearsOnFilters, follow);
+        notices.lastReference = Math.max(notices.lastReference, lastRow);
         notices.isCurrent = through >= notices.through;
         notices.through = Math.max(through, notices.through);
     }
@@ -360,8 +359,8 @@ public final class Filters {
             table().onLoaded(AccountTable.EXEMPTIONS);
         }
         notices.lastReference = notices.through;
- notices.changes.onMissed(notices.through);
- start = through;
+        notices.changes.onMissed(notices.through);
+        start = through;
     }
 
     private boolean watches(long account) {

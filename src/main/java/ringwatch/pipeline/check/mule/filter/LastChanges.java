@@ -30,7 +30,8 @@ final class LastChanges {
         switch (saved.event()) {
             case Event.Account row -> note(row.account(), row.customer(), saved.position());
             case Event.Identifier given -> note(given.customer(), given.identifier(), saved.position());
-            case Event.Flagged flagged when flagged.flag() != Flag.MULE -> note(flagged.subject(), null, saved.position());
+            case Event.Flagged flagged
+            when flagged.flag() != Flag.MULE -> note(flagged.subject(), null, saved.position());
             case Event.Payment _,
                     Event.Flagged _,
                     Event.HighRisk _,

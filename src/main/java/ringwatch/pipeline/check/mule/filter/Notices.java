@@ -20,7 +20,7 @@ final class Notices {
 
     final LastChanges changes = new LastChanges();
 
- volatile long count;
+    volatile long count;
 
     /** The last that an event brought since the start. */
     Cutoff cutoff = Cutoff.NONE;

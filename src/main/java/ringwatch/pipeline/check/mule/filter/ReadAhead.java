@@ -1,11 +1,11 @@
 package ringwatch.pipeline.check.mule.filter;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
@@ -95,7 +95,9 @@ final class ReadAhead {
 
     private @Nullable Slot slotFrom(Topic topic, long position) {
         var slot = slots.isEmpty() ? null : slots.get(topic);
-        return slot != null && slot.readAt <= notices.through && notices.changes.isAlikeAt(topic.name, slot.readAt, position)
+        return slot != null
+                        && slot.readAt <= notices.through
+                        && notices.changes.isAlikeAt(topic.name, slot.readAt, position)
                 ? slot
                 : null;
     }

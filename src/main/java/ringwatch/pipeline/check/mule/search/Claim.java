@@ -13,12 +13,15 @@ sealed interface Claim extends Question<Boolean> {
 
     boolean holdsIn(ReferenceData reference);
 
- /** The same at no position. */
- Claim timeless();
+    /** The same at no position. */
+    Claim timeless();
 
- @WireId(511)
+    @WireId(511)
     record Owned(Name subject, Name customer, long position) implements Claim {
-@Override public Claim timeless() { return new Owned(subject, customer, 0); }
+        @Override
+        public Claim timeless() {
+            return new Owned(subject, customer, 0);
+        }
 
         @Override
         public boolean holdsIn(ReferenceData reference) {
@@ -29,7 +32,10 @@ sealed interface Claim extends Question<Boolean> {
     /** The customer holds the identifier, which is not exempt. */
     @WireId(512)
     record Held(Name subject, Name customer, long position) implements Claim {
-@Override public Claim timeless() { return new Held(subject, customer, 0); }
+        @Override
+        public Claim timeless() {
+            return new Held(subject, customer, 0);
+        }
 
         @Override
         public boolean holdsIn(ReferenceData reference) {
@@ -40,7 +46,10 @@ sealed interface Claim extends Question<Boolean> {
 
     @WireId(513)
     record NotExempt(Name subject, long position) implements Claim {
-@Override public Claim timeless() { return new NotExempt(subject, 0); }
+        @Override
+        public Claim timeless() {
+            return new NotExempt(subject, 0);
+        }
 
         @Override
         public boolean holdsIn(ReferenceData reference) {

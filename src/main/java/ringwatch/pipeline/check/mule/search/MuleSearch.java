@@ -137,7 +137,7 @@ public final class MuleSearch extends PathSearch {
                     done);
             var search = new MuleSearch(keys, filters, subject, lists, new Agenda(turns, subject, null), grading);
             search.agenda.add(search::begin);
- search.agenda.start(reads, search::onEnded);
+            search.agenda.start(reads, search::onEnded);
         }
     }
 

@@ -177,13 +177,16 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
             return;
         }
         var open = path.claims().stream()
-                .filter(claim -> !confirmed.containsKey(claim) && !filters.claims().surelyHolds(claim.timeless(), claim.subject(), position))
+                .filter(claim -> !confirmed.containsKey(claim)
+                        && !filters.claims().surelyHolds(claim.timeless(), claim.subject(), position))
                 .distinct()
                 .toList();
         int[] unanswered = {open.size()};
         open.forEach(claim -> agenda.ask(keys.shard(claim.subject()), claim, holds -> {
             confirmed.put(claim, holds);
- if (holds) { filters.claims().add(claim.timeless(), position); }
+            if (holds) {
+                filters.claims().add(claim.timeless(), position);
+            }
             if (--unanswered[0] == 0) {
                 confirm(path, then);
             }

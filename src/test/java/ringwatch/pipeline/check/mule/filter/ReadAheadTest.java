@@ -12,7 +12,7 @@ class ReadAheadTest {
     void makesRoomByDroppingItsOldestReadsAndNeverTheLatest() {
         var notices = new Notices(this);
         notices.isCurrent = true;
- notices.through = 0;
+        notices.through = 0;
         var ahead = new ReadAhead(new Keys(1, 4), notices);
 
         for (int i = 0; i < 5000; i++) {
