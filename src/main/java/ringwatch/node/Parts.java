@@ -169,7 +169,7 @@ final class Parts {
                 keys,
                 stores.edges(),
                 kept,
-                storage.copies::whole,
+                storage.copies::tenure,
                 Thresholds.DEFAULT,
                 Optional.of(new FilterFiles(machine.disk(), config.id().toString())),
                 hardSearches,
@@ -299,9 +299,10 @@ final class Parts {
                 machine.loop("fetch"),
                 shards.background(),
                 this::awaitsRoom,
-                rebuildPace);
+                rebuildPace,
+                machine.disk());
         var writerEvents = new WriterEvents(
-                reporter, checks, lists, shards, stores.cutoffs(), this::onHoldingsChanged, readers::onCaseChanged);
+                reporter, checks, lists, shards, stores.cutoffs(), () -> onHoldingsChanged(mules), readers::onCaseChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         ListQuestions.serve(questions, stores.edges(), rings.thinner());
         var listHost = new ListHost(machine, storage, writer, !onlyKeepsLog);
@@ -410,8 +411,10 @@ final class Parts {
                         storage.restoredFrom.ledger().index() == 0);
     }
 
-    private void onHoldingsChanged() {
+    private void onHoldingsChanged(MuleCheck mules) {
         checkpointer.onHoldingsChanged();
+        // By then the copies show the change.
+        storage.writeLoop.execute(mules::lookForHubs);
     }
 
     private Questions questions(

@@ -17,6 +17,17 @@ public interface FactStore extends Facts {
     /** Makes the facts readable in their order, but the ids last. The list is not kept. They are durable only after a flush. */
     void write(List<Fact> batch);
 
+    /**
+     * Writes a page of one table of a shard that is being fetched, and that nobody reads yet. The caller does or awaits the slow work that this
+     * causes, so that no other writer or reader has to.
+     */
+    default void writeFetched(List<Fact> page) {
+        write(page);
+    }
+
+    /** A fetched shard is about to be read. It moves what that would have to search through to where it is quickly found. Slow. */
+    default void onFetched() {}
+
     /** Forces all that was written before the call to disk. Slow. */
     void flush();
 

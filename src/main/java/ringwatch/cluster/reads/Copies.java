@@ -8,12 +8,22 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class Copies {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile BitSet whole = new BitSet();
+    private volatile Object tenure = new Object();
+    private final BitSet everLost = new BitSet();
     private volatile long writtenIndex;
     private volatile boolean areCold;
 
     /** The shards that may be read. Each change gives a new object, which is never altered. */
     public BitSet whole() {
         return whole;
+    }
+
+    /**
+     * Another object whenever a shard goes, or one that went comes back. A shard that is new here has never been read, and so spoils
+     * nothing that is remembered {@link WhileHeld}.
+     */
+    public Object tenure() {
+        return tenure;
     }
 
     public long writtenIndex() {
@@ -32,6 +42,12 @@ public final class Copies {
     /** Most changes of the placement leave these as they are, and must not end what is remembered {@link WhileHeld}. */
     public void setWhole(BitSet shards) {
         if (!whole.equals(shards)) {
+            var changed = (BitSet) whole.clone();
+            changed.xor(shards);
+            changed.stream().filter(whole::get).forEach(everLost::set);
+            if (changed.intersects(everLost)) {
+                tenure = new Object();
+            }
             whole = (BitSet) shards.clone();
         }
     }

@@ -292,7 +292,7 @@ public final class Checkpointer {
     }
 
     private boolean hasTime() {
-        return !(quiet || wantedNow || wantedSoon || awaited || fetching)
+        return !(quiet || wantedNow || wantedSoon || awaited || (fetching && !loops.pace().isLeisurely()))
                 && stores.edges().recentBytes() < pace.recentBytesToHurry();
     }
 

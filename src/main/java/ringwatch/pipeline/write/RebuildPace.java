@@ -15,6 +15,9 @@ public final class RebuildPace {
     private static final double MOST = 256e6;
     private static final double STEP_UP = 1.3;
 
+    /** Up to this pace a fetch keeps up on a third of a core. */
+    private static final double MOST_AT_LEISURE = 12e6;
+
     /** A page is charged this much until its size is known. */
     private static final int PAGE_BYTES = ShardPages.Size.USUAL.factBytes();
 
@@ -73,6 +76,11 @@ public final class RebuildPace {
         askedNanos = nowNanos;
         paidNanos = nowNanos + nanosFor(PAGE_BYTES);
         return true;
+    }
+
+    /** Whether live traffic leaves so little that a fetch loses nothing by resting within its work. */
+    public synchronized boolean isLeisurely() {
+        return hasTraffic && bytesPerSecond <= MOST_AT_LEISURE;
     }
 
     synchronized void onPage(int bytes) {

@@ -1,5 +1,6 @@
 package ringwatch.pipeline.write;
 
+import ringwatch.store.Disk;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,7 @@ public final class Rebuilder {
 
     /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. A fetch waits while {@code awaitsRoom} for the bytes of memory that its next step takes. */
     public record Loops(
-            Loop write, Loop upkeep, Loop fetch, Router background, LongPredicate awaitsRoom, RebuildPace pace) {}
+            Loop write, Loop upkeep, Loop fetch, Router background, LongPredicate awaitsRoom, RebuildPace pace, Disk disk) {}
 
     private final GraphWriter.Stores stores;
     private final @Nullable Loops loops;

@@ -83,6 +83,7 @@ final class ShardFetch {
 
     private void fetchFacts(int table, byte[] from) {
         if (table == Table.values().length) {
+            stores.facts().onFetched();
             done.run();
             return;
         }
@@ -92,7 +93,7 @@ final class ShardFetch {
             if (!page.isLast()) {
                 fetchFacts(table, page.next());
             }
-            stores.facts().write(page.facts().unpack());
+            stores.facts().writeFetched(page.facts().unpack());
             if (page.isLast()) {
                 fetchFacts(table + 1, FactKey.NONE);
             }
@@ -117,7 +118,7 @@ final class ShardFetch {
                                 question,
                                 page -> where.execute(() -> {
                                     if (!job.isCalledOff()) {
-                                        store.accept(page);
+                                        loops.disk().unhurried(loops.pace()::isLeisurely, () -> store.accept(page));
                                     }
                                 })));
     }

@@ -1,5 +1,6 @@
 package ringwatch.store.disk;
 
+import java.util.List;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -11,6 +12,9 @@ import ringwatch.store.sequences.SplitFactStore;
 
 /** A node's facts in a real folder: the files of the sequences beside those of RocksDB. Closing does not flush. */
 public final class FactFolder extends SplitFactStore implements AutoCloseable {
+    /** The writer waits for so many fetched facts at most. */
+    private static final int FETCHED_AT_ONCE = 1024;
+
     private final RocksFactStore rocks;
     private final SegmentFolder files;
     private final ExecutorService appending;
@@ -76,6 +80,14 @@ public final class FactFolder extends SplitFactStore implements AutoCloseable {
     public synchronized void drawOn(HeapAccount heap) {
         memory = new HeapAccount.Holding(heap);
         charge();
+    }
+
+    @Override
+    public void writeFetched(List<Fact> page) {
+        for (int from = 0; from < page.size(); from += FETCHED_AT_ONCE) {
+            super.writeFetched(page.subList(from, Math.min(page.size(), from + FETCHED_AT_ONCE)));
+            DutyCycle.breathe();
+        }
     }
 
     @Override

@@ -1,5 +1,8 @@
 package ringwatch.store.disk;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -17,7 +20,10 @@ import ringwatch.store.FactKey;
  */
 final class FactPages {
     /** What a fact takes here beside its key and its value. */
-    static final int FACT_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+    static final int FACT_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
+
+    /** A scan under a prefix of this length or more is one of a single owner's facts. */
+    static final int OWNER_BYTES = RocksSettings.FILTERED_PREFIX_BYTES - StoredKeys.HEADER_BYTES;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -34,6 +40,9 @@ final class FactPages {
 
     /** The numbers that the keys end in lie side by side, and are quick to search. */
     private final LongArrayList endings = new LongArrayList();
+
+    /** Likewise, a hash of how each begins. */
+    private final IntArrayList owners = new IntArrayList();
 
     private byte[] page = FactKey.NONE;
     private int used;
@@ -52,6 +61,7 @@ final class FactPages {
         System.arraycopy(value, 0, page, used + LENGTHS_BYTES + key.length, value.length);
         addresses.add((pages.size() - 1L) << Integer.SIZE | used);
         endings.add(endingOf(key));
+        owners.add(ownerOf(key));
         used += bytes;
     }
 
@@ -63,6 +73,31 @@ final class FactPages {
             }
         }
         return null;
+    }
+
+    int size() {
+        return owners.size();
+    }
+
+    /** Adds the facts that have a prefix and are not below a key. */
+    void collect(byte[] prefix, byte[] start, Map<byte[], byte[]> into) {
+        boolean hasOwner = prefix.length >= OWNER_BYTES;
+        int owner = ownerOf(prefix);
+        int[] all = owners.elements();
+        for (int i = 0, size = size(); i < size; i++) {
+            if ((all[i] == owner || !hasOwner) && isWithin(addresses.getLong(i), prefix, start)) {
+                into.put(keyAt(addresses.getLong(i), FactKey.NONE), valueAt(addresses.getLong(i)));
+            }
+        }
+    }
+
+    private boolean isWithin(long address, byte[] prefix, byte[] start) {
+        var bytes = pageAt(address);
+        int from = (int) address + LENGTHS_BYTES;
+        int length = (int) INT.get(bytes, (int) address);
+        return length >= prefix.length
+                && Arrays.equals(bytes, from, from + prefix.length, prefix, 0, prefix.length)
+                && Arrays.compareUnsigned(bytes, from, from + length, start, 0, start.length) >= 0;
     }
 
     /** Puts each key once, behind a prefix. It changes nothing, so others may get facts meanwhile. */
@@ -95,6 +130,12 @@ final class FactPages {
 
     private byte[] pageAt(long address) {
         return pages.get((int) (address >>> Integer.SIZE));
+    }
+
+    private static int ownerOf(byte[] key) {
+        return key.length < OWNER_BYTES
+                ? 0
+                : Long.hashCode(HashCommon.mix((long) WORD.get(key, 0)) + (long) WORD.get(key, OWNER_BYTES - Long.BYTES));
     }
 
     private static long endingOf(byte[] key) {

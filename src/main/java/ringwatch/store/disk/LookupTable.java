@@ -14,6 +14,9 @@ import ringwatch.store.Facts.Visitor;
  */
 record LookupTable(TableWriteBuffer buffer, SingleFacts stored, IdleIterators inMemory, IdleIterators onDisk)
         implements StoredTable {
+    /** With more of a shard's facts in the buffer, a walk through many owners would sort them for each of its pages. */
+    private static final int MOST_TO_SORT = 4096;
+
     /** Looks in the order that a fact moves, so that none is missed. */
     @Override
     public byte @Nullable [] get(int shard, byte[] key) throws RocksDBException {
@@ -23,13 +26,26 @@ record LookupTable(TableWriteBuffer buffer, SingleFacts stored, IdleIterators in
 
     @Override
     public void scan(int shard, byte[] prefix, byte[] start, Visitor visitor) throws RocksDBException {
-        // Read first, so that an iterator never claims a fact that it lacks.
-        long version = buffer.added() + stored.deletions().count();
-        buffer.drain();
-        if (StoredKeys.HEADER_BYTES + prefix.length < RocksSettings.FILTERED_PREFIX_BYTES) {
+        if (prefix.length < FactPages.OWNER_BYTES && buffer.count(shard) > MOST_TO_SORT) {
+            buffer.drain();
+        }
+        var buffered = buffer.within(shard, prefix, start);
+        if (buffered.isEmpty()) {
+            scanStored(shard, prefix, start, visitor);
+        } else {
+            var both = new Interleaving(buffered, visitor);
+            scanStored(shard, prefix, start, both);
+            both.finish();
+        }
+    }
+
+    private void scanStored(int shard, byte[] prefix, byte[] start, Visitor visitor) throws RocksDBException {
+        if (prefix.length < FactPages.OWNER_BYTES) {
             stored.scan(shard, prefix, start, visitor);
             return;
         }
+        // After the look at the buffer and before the iterator is made, so that none claims a fact that it lacks.
+        long version = buffer.drains() + stored.deletions().count();
         try (var facts = RangeReader.reusing(
                 DiskWaits.areRefused() ? inMemory : onDisk,
                 version,

@@ -103,6 +103,16 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
         database.step(() -> tables.add(batch));
     }
 
+    @Override
+    public void writeFetched(List<Fact> page) {
+        database.step(() -> tables.addFetched(page));
+    }
+
+    @Override
+    public void onFetched() {
+        database.step(tables::drainAll);
+    }
+
     /** Also gives back the disk space of the shards that were dropped. */
     @Override
     public void flush() {
@@ -165,9 +175,12 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     @Override
     public void drop(int shard) {
         // A range deletion slows every read until it is compacted away, so none is written in vain.
-        // Looking also drains the write buffers, so nothing of the shard is written after the deletion.
         if (!isEmpty(shard)) {
-            database.step(() -> deletions.drop(shard));
+            database.step(() -> {
+                // So that nothing of the shard is written after the deletion.
+                tables.drainAll();
+                deletions.drop(shard);
+            });
         }
     }
 

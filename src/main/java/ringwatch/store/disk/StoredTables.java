@@ -18,7 +18,7 @@ final class StoredTables {
     /** From this part of that on, they make a file of their own. */
     private static final int FILE_DIVISOR = 16;
 
-    /** For any other look-up table. More would gain little, and lengthen the wait of a scan. */
+    /** For any other look-up table. More would gain little, and lengthen the search of a scan. */
     private static final WriteBuffer.Sizes SMALL = new WriteBuffer.Sizes(128 << 10, Long.MAX_VALUE);
 
     /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
@@ -63,17 +63,28 @@ final class StoredTables {
         return Objects.requireNonNull(tables.get(table));
     }
 
-    /** The ids come last, so that none is readable before its transfer. */
     void add(List<Fact> batch) throws RocksDBException {
+        buffer(batch);
+        for (var table : tables.values()) {
+            table.buffer().keepBounded();
+        }
+    }
+
+    void addFetched(List<Fact> batch) throws RocksDBException {
+        buffer(batch);
+        for (var table : tables.values()) {
+            table.buffer().keepShort();
+        }
+    }
+
+    /** The ids come last, so that none is readable before its transfer. */
+    private void buffer(List<Fact> batch) {
         for (var fact : batch) {
             if (fact.table() != Table.IDS) {
                 of(fact.table()).buffer().add(fact);
             }
         }
         ids.addAll(batch);
-        for (var table : tables.values()) {
-            table.buffer().keepBounded();
-        }
     }
 
     /** Without the ids, which take a few bytes each. */

@@ -1,5 +1,11 @@
 package ringwatch.store.disk;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.List;
+import java.util.Collections;
+import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -8,7 +14,7 @@ import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Table;
 
-/** A look-up table's facts on their way into RocksDB. A {@code get} looks here first, and a scan drains it. */
+/** A look-up table's facts on their way into RocksDB. Reads look here first. */
 final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
     static final class Buffer {
         private final @Nullable FactPages[] shards = new FactPages[Keys.MAX_SHARDS];
@@ -31,7 +37,6 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
     }
 
     private final Table table;
-    private long added;
 
     TableWriteBuffer(Database database, Table table, Sizes sizes, Executor background) {
         super(database, Family.LOOKUPS, sizes, background);
@@ -41,12 +46,36 @@ final class TableWriteBuffer extends WriteBuffer<TableWriteBuffer.Buffer> {
     @Override
     synchronized void add(Fact fact) {
         fill(FactPages.FACT_BYTES + fact.key().length + fact.value().length).add(fact);
-        added++;
     }
 
-    /** How many facts it has ever been given. */
-    synchronized long added() {
-        return added;
+    /** A shard's facts that have a prefix and are not below a key. A scan gets those that RocksDB may lack from here. */
+    NavigableMap<byte[], byte[]> within(int shard, byte[] prefix, byte[] start) {
+        if (!holdsAny()) {
+            return Collections.emptyNavigableMap();
+        }
+        var found = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+        synchronized (this) {
+            for (var pages : pagesOf(shard)) {
+                pages.collect(prefix, start, found);
+            }
+        }
+        return found;
+    }
+
+    synchronized int count(int shard) {
+        return pagesOf(shard).stream().mapToInt(FactPages::size).sum();
+    }
+
+    /** The older first. */
+    private List<FactPages> pagesOf(int shard) {
+        var all = new ArrayList<FactPages>(2);
+        for (var buffer : Arrays.asList(draining(), filling())) {
+            var pages = buffer == null ? null : buffer.shards[shard];
+            if (pages != null) {
+                all.add(pages);
+            }
+        }
+        return all;
     }
 
     @Override

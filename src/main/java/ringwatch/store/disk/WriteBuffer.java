@@ -11,7 +11,7 @@ import ringwatch.store.WouldWait;
 /**
  * Gathers facts, so that they enter RocksDB sorted, many at once, and on another thread than the writer. One by one, each
  * would miss the processor's cache at most levels of the memtable's skip list. A large buffer passes the
- * memtable by, as a file of its own. Any thread may call.
+ * memtable by, as a file of its own. Reads look here too, so a check never waits for any of that. Any thread may call.
  *
  * @param <B> a buffer of facts. The buffers are guarded by this object's lock, but one that is draining never changes
  */
@@ -39,6 +39,7 @@ abstract class WriteBuffer<B> {
     private long drainingBytes;
     private volatile boolean holdsAny;
     private volatile boolean isLong;
+    private volatile long drains;
 
     /** @param background runs a task that may use RocksDB, and may ignore its failure: the next drain meets it again */
     WriteBuffer(Database database, Family family, Sizes sizes, Executor background) {
@@ -84,10 +85,26 @@ abstract class WriteBuffer<B> {
         }
     }
 
+    /** Not under the lock. Whoever can wait drains early, and so leaves the room to the writer. */
+    final void keepShort() throws RocksDBException {
+        if (holdsAny && isHalfFull()) {
+            drain();
+        }
+    }
+
+    final boolean holdsAny() {
+        return holdsAny;
+    }
+
+    /** It rises when facts have entered RocksDB, before they leave the buffer. */
+    final long drains() {
+        return drains;
+    }
+
     /** Not under the lock. Returns when all that was buffered before the call is in RocksDB. */
     final void drain() throws RocksDBException {
         if (holdsAny) {
-            if (DiskWaits.areRefused() && holdsAFile()) {
+            if (DiskWaits.areRefused()) {
                 throw new WouldWait();
             }
             drain.lock();
@@ -125,8 +142,8 @@ abstract class WriteBuffer<B> {
         return fillingBytes >= sizes.limitBytes + Math.max(sizes.limitBytes / 2, LEAST_SLACK_BYTES);
     }
 
-    private synchronized boolean holdsAFile() {
-        return Math.max(fillingBytes, drainingBytes) >= sizes.fileBytes;
+    private synchronized boolean isHalfFull() {
+        return fillingBytes >= sizes.limitBytes / 2;
     }
 
     private synchronized void swap() {
@@ -142,10 +159,11 @@ abstract class WriteBuffer<B> {
             try (var out = drainingBytes >= sizes.fileBytes
                     ? database.newFile(family)
                     : new SliceWriter(database.column(family))) {
-                write(draining, out);
+                write(draining, new RestingWriter(out, drain::hasQueuedThreads));
                 out.finish();
             }
             synchronized (this) {
+                drains = drains + 1;
                 draining = null;
                 drainingBytes = 0;
                 holdsAny = filling != null;

@@ -125,6 +125,22 @@ public class SplitFactStore implements FactStore {
         appender.onAdded(bytes);
     }
 
+    @Override
+    public void writeFetched(List<Fact> page) {
+        if (!page.isEmpty() && Sequences.TABLES.contains(page.getFirst().table())) {
+            var files = shards.get(page.getFirst().shard());
+            files.contents.addAll(page, 0, page.size());
+            appender.guard(files::writeFullBlocks);
+        } else {
+            keyed.writeFetched(page);
+        }
+    }
+
+    @Override
+    public void onFetched() {
+        keyed.onFetched();
+    }
+
     /** The files reach the disk before the notes that name them, and go only after those that do not. */
     @Override
     public void flush() {

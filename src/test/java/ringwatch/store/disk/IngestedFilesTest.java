@@ -1,5 +1,8 @@
 package ringwatch.store.disk;
 
+import java.util.stream.LongStream;
+import java.util.concurrent.Executors;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +89,7 @@ class IngestedFilesTest {
         try (var facts = open()) {
             facts.label(new byte[] {1});
             write(facts, Table.REFERENCE, A_FILE);
+            facts.onFetched();
             assertHoldsAll(facts);
         }
         try (var facts = open()) {
@@ -121,12 +125,63 @@ class IngestedFilesTest {
     }
 
     @Test
-    void aReadThatMayNotWaitWritesNoFile() {
+    void aReadThatMayNotWaitGetsWhatIsBufferedAndWritesNoFile() throws IOException {
         try (var facts = open()) {
             write(facts, Table.REFERENCE, A_FILE);
-            assertThatThrownBy(() -> DiskWaits.refusedIn(() -> facts.isEmpty(1)))
-                    .isInstanceOf(WouldWait.class);
+
+            DiskWaits.refusedIn(() -> {
+                assertHoldsAll(facts);
+                return true;
+            });
+            assertThat(files(".sst")).isEmpty();
         }
+    }
+
+    @Test
+    void aWalkThatWouldSortALargeBufferIsLeftToAThreadThatMayWait() throws IOException {
+        try (var facts = RocksFactStore.open(folder, 512 << 20)) {
+            write(facts, Table.REFERENCE, 6 * A_FILE);
+
+            assertThatThrownBy(() -> DiskWaits.refusedIn(() -> facts.isEmpty(7)))
+                    .isInstanceOf(WouldWait.class);
+            assertThat(files(".sst")).isEmpty();
+            assertHoldsAll(facts);
+        }
+    }
+
+    /** Most of the time, the fetch is writing a file. */
+    @Test
+    void checksNeitherWaitForAFetchNorMissALiveFact() throws Exception {
+        try (var facts = open();
+                var threads = Executors.newSingleThreadExecutor()) {
+            var fetch = threads.submit(() -> {
+                for (int page = 0; page < 60; page++) {
+                    facts.writeFetched(LongStream.range(1000L * page, 1000L * page + 1000)
+                            .mapToObj(number -> new Fact(7, Table.REFERENCE, FactKey.of(number), new byte[40]))
+                            .toList());
+                }
+                facts.onFetched();
+            });
+            long waits = waitsOfThisThread();
+            for (long live = 0; live < 50_000 && !fetch.isDone(); live++) {
+                var owner = FactKey.of(new byte[2], live / 4);
+                facts.write(List.of(new Fact(0, Table.REFERENCE, FactKey.of(owner, live), FactKey.NONE)));
+                var seen = new ArrayList<byte[]>();
+                facts.scan(0, Table.REFERENCE, owner, FactKey.NONE, (key, _) -> seen.add(key));
+                assertThat(seen).hasSize((int) (live % 4 + 1));
+            }
+            assertThat(waitsOfThisThread()).isEqualTo(waits);
+            fetch.get();
+            assertThat(files(".sst")).isNotEmpty();
+            assertThat(facts.get(7, Table.REFERENCE, FactKey.of(59_999))).hasSize(40);
+        }
+    }
+
+    /** How often it has been parked, as for the lock of a drain. */
+    private static long waitsOfThisThread() {
+        return ManagementFactory.getThreadMXBean()
+                .getThreadInfo(Thread.currentThread().threadId())
+                .getWaitedCount();
     }
 
     @Test

@@ -194,7 +194,12 @@ public final class MuleCheck implements Check, Packer.Mules {
      */
     public void save() {
         filters.save();
-        largeHubs.onCheckpoint();
+        lookForHubs();
+    }
+
+    /** The largest accounts may have changed. A fetched shard's are read before its first checkpoint brings it questions. */
+    public void lookForHubs() {
+        largeHubs.lookAgain();
     }
 
     /** About how much of the heap the account table and the filters take. */

@@ -52,14 +52,16 @@ class LargeHubsTest extends MuleStory {
     }
 
     @Test
-    void aHubStaysKeptUntilTheNodesOwnShardsChange() {
+    void aHubStaysKeptUntilTheNodeLosesAShard() {
         var copies = new Copies();
-        holdings = copies::whole;
+        holdings = copies::tenure;
         copies.setWhole(BitSet.valueOf(new long[] {3}));
         restart(ROOM);
         assertThat(judge(pay("B", "HUB"))).isEmpty();
 
         copies.setWhole(BitSet.valueOf(new long[] {3}));
+        assertThat(check.hubBytes()).isPositive();
+        copies.setWhole(BitSet.valueOf(new long[] {7}));
         assertThat(check.hubBytes()).isPositive();
 
         copies.setWhole(BitSet.valueOf(new long[] {1}));
@@ -95,7 +97,8 @@ class LargeHubsTest extends MuleStory {
     @Test
     void andAgainWhenTheNodesShardsHaveChanged() {
         var copies = new Copies();
-        holdings = copies::whole;
+        holdings = copies::tenure;
+        copies.setWhole(BitSet.valueOf(new long[] {3}));
         restart(ROOM);
         checkAnotherTransfer();
         assertThat(check.isWarm()).isTrue();

@@ -48,7 +48,7 @@ public final class LargeHubs {
     }
 
     /** Only the edges that a checkpoint has sealed count towards the largest. */
-    public void onCheckpoint() {
+    public void lookAgain() {
         mayHaveGrown = true;
     }
 
