@@ -25,7 +25,7 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT / "promises"))
 from machines import Machines  # noqa: E402
 
-CUT_SECONDS, COUNTED_SECONDS, ROUND_SECONDS = 8, 6, 30
+CUT_SECONDS, COUNTED_SECONDS, ROUND_SECONDS = 8, 6, 24
 CALM_SECONDS = 15
 
 # What was lost, and from which Unix second until which.
@@ -89,8 +89,8 @@ def lose_sites(machines: Machines, until: int, starves: bool) -> list[Loss]:
 
 
 def report(machines: Machines, losses: list[Loss], rows: dict[int, dict[str, str]]) -> None:
-    for node, line in logged(machines, "leads|the lead")[-16:]:
-        print(node, line[:120])
+    for node, line in logged(machines, "stands for|Taking the lead|Passing the lead|Changing the log")[-12:]:
+        print(node, line[11:23], line.split(": ", 1)[1][:60])
     longest: Counter[str] = Counter()
     for node in machines.running():
         for file in machines.data(node).glob("bursts.csv"):

@@ -47,6 +47,9 @@ final class Candidacy {
     /** Of the transfers beyond that rate, a move times out so long's worth. */
     private static final long PRICE_NANOS = Nanos.millis(250);
 
+    /** What an ordinary transfer has to spare of its deadline, for each of its three trips through the log. */
+    private static final long SPARE_NANOS = Nanos.millis(33);
+
     /** A tick that comes later than this was held up, and the time in between proves nothing. */
     private static final long LONGEST_STEP_NANOS = Nanos.millis(30);
 
@@ -61,8 +64,13 @@ final class Candidacy {
 
     private record Heard(long nanos, @Nullable Opinion opinion) {}
 
-    /** Of the nodes that would gain: how many, how many of them get no service, and the sum of this member's ranks. */
-    private record Tally(int gaining, int stranded, int ranks) {}
+    /** Of the nodes that would gain: how many, how many of them get no service, and the sums of this member's ranks and of their gains. */
+    private record Tally(int gaining, int stranded, int ranks, long gainNanos) {
+        /** The largest share of all transfers that a move could save. Only the slowest are lost to a delay well within their spare time. */
+        double mostSaved() {
+            return gaining == 0 ? 0 : Math.pow(Math.min(1, (double) gainNanos / gaining / SPARE_NANOS), 3);
+        }
+    }
 
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final int leastCaution;
@@ -72,8 +80,12 @@ final class Candidacy {
     private long strandedNanos;
     private long contentNanos;
 
-    /** The timeouts from before the evidence began. */
-    private long earlierTimeouts;
+    private long timeouts;
+
+    /** Since the evidence began: the timeouts, and how many a slow leader could explain. A rebuild or a flood causes them too. */
+    private long timeoutsSince;
+
+    private double explicable;
 
     /** For how long more this member doubts what it hears, because it may have been cut off together with those who complain. */
     private long doubtNanos;
@@ -114,9 +126,9 @@ final class Candidacy {
         var tally = tally();
         // A node that gets no service counts twice. Those that only keep the log may outnumber those that serve banks.
         boolean isWanted = doubtNanos == 0 && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
-        if (evidenceNanos == 0) {
-            earlierTimeouts = leader.timeouts;
-        }
+        timeoutsSince = evidenceNanos == 0 ? 0 : timeoutsSince + leader.timeouts - timeouts;
+        explicable = evidenceNanos == 0 ? 0 : explicable + tally.mostSaved() * leader.rate * stepNanos / Nanos.seconds(1);
+        timeouts = leader.timeouts;
         int pace = leader.isLate ? LATE_HASTE : 1;
         evidenceNanos = Math.max(0, evidenceNanos + (isWanted ? pace : -2) * stepNanos);
         strandedNanos = isWanted && 4 * tally.stranded > reach() ? strandedNanos + stepNanos : 0;
@@ -129,7 +141,7 @@ final class Candidacy {
         // A member that the nodes rank lower waits longer, so the best comes first.
         long holdNanos = HOLD_NANOS * caution(leader.caution) + HOLD_NANOS * tally.ranks / (4L * tally.gaining);
         long price = caution(leader.caution) * (leader.rate - EASY_RATE) * PRICE_NANOS / Nanos.seconds(1);
-        return (evidenceNanos >= holdNanos && leader.timeouts - earlierTimeouts >= price)
+        return (evidenceNanos >= holdNanos && Math.min(timeoutsSince, explicable) >= price)
                 || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
     }
 
@@ -141,15 +153,17 @@ final class Candidacy {
         int gaining = 0;
         int stranded = 0;
         int ranks = 0;
+        long gainNanos = 0;
         for (var node : heard.values()) {
             var opinion = node.opinion;
             if (opinion != null && opinion.term() == term && gains(opinion)) {
                 gaining++;
                 stranded += opinion.leaderNanos() >= LeaderPoll.USELESS_NANOS ? 1 : 0;
                 ranks += opinion.rank();
+                gainNanos += opinion.leaderNanos() - opinion.yoursNanos();
             }
         }
-        return new Tally(gaining, stranded, ranks);
+        return new Tally(gaining, stranded, ranks, gainNanos);
     }
 
     /** The leader is much slower than this member, the node's trips show it, and it is a good part of them. */

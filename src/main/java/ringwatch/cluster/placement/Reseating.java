@@ -19,8 +19,8 @@ import ringwatch.cluster.log.ReplicatedLog;
  * @param seated those who sit in the log now
  */
 record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Integer> seated, SeatOffers offers) {
-    /** Giving up the sixth seat copies nothing, so it waits only for four pings to go unanswered. */
-    private static final long DROP_NANOS = Nanos.seconds(1);
+    /** Giving up the sixth seat copies nothing, so it waits only until each node of the site has missed a routine ping. */
+    private static final long DROP_NANOS = Nanos.millis(400);
 
     /** A site that has been silent for so long lends one of its two seats of five. Its copies are waited for much longer. */
     private static final long LEND_NANOS = Nanos.seconds(5);

@@ -37,6 +37,13 @@ class CandidacyTest {
                 .isEqualTo(NEVER);
     }
 
+    /** It adds 9 ms more to a trip than this member would, while a third of all transfers time out for 8 s. */
+    @Test
+    void aLeaderIsNotBlamedForMoreTimeoutsThanItsDelayExplains() {
+        assertThat(millisUntilAMove(60_000, 20_000, 1, Nanos.millis(14), millis -> millis < 8_000))
+                .isEqualTo(NEVER);
+    }
+
     @Test
     void aLeaderOfNoUseIsLeftAtOnceWhateverTheLoad() {
         assertThat(millisUntilAMove(60_000, 0, 1, LeaderPoll.USELESS_NANOS, _ -> true))

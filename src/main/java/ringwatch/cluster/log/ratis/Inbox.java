@@ -81,6 +81,11 @@ final class Inbox {
         if (frame.message() instanceof Message.Fetch wanted) {
             return new SoundEntries(context.folder()).answer(wanted);
         }
+        if (frame.message() instanceof Message.Bid(var last)) {
+            var division = division();
+            // After a pause, the leader's messages may be waiting on another socket. They are read first.
+            return CompletableFuture.supplyAsync(() -> new Message.Answer(backs(division, from, last)), context.loop());
+        }
         if (frame.message() instanceof Message.PassOn(var request)) {
             return detour().passOn(RequestVoteRequestProto.parseFrom(request));
         }
@@ -91,7 +96,6 @@ final class Inbox {
                     case Message.Install(var request) -> install(InstallSnapshotRequestProto.parseFrom(request));
                     case Message.Stand(var leadersLast) -> new Message.Answer(stand(Seat.id(from), leadersLast));
                     case Message.HandOver request -> handOver(request);
-                    case Message.Bid(var last) -> new Message.Answer(backs(from, last));
                     case Message.Ask ask -> new Message.Reported(report(from, ask));
                     case Message.RollCall _ ->
                         new Message.Present(context.incarnations().present());
@@ -223,7 +227,7 @@ final class Inbox {
         gate.admitVote(request);
         int candidate = Seat.node(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
         if (request.getPreVote()
-                && hasBetterClaim(candidate, Place.of(TermIndex.valueOf(request.getCandidateLastEntry())))) {
+                && hasBetterClaim(candidate, Place.of(TermIndex.valueOf(request.getCandidateLastEntry())), Replica.last(division()))) {
             rivals.onBetterClaim();
         }
         var granted = PreVote.grant(request, division());
@@ -330,16 +334,22 @@ final class Inbox {
     }
 
     /** Of two with the same log, the lower id has it. */
-    private boolean hasBetterClaim(int other, Place itsLast) throws IOException {
-        var last = Replica.last(division());
+    private boolean hasBetterClaim(int other, Place itsLast, Place last) {
         return last.isBelow(itsLast) || (last.equals(itsLast) && other < context.node());
     }
 
-    private boolean backs(int bidder, Place bid) throws IOException {
-        return gate.counts()
-                && division().getInfo().getCurrentTerm() == bid.term()
-                && hasBetterClaim(bidder, bid)
-                && context.detector().back(bidder, System.nanoTime());
+    /** Of two with the same log the first to bid is backed, since one that would lead badly bids late. */
+    private boolean backs(RaftServer.Division division, int bidder, Place bid) {
+        var detector = context.detector();
+        long now = System.nanoTime();
+        var last = Replica.last(division);
+        if (!gate.counts() || division.getInfo().getCurrentTerm() != bid.term()) {
+            return false;
+        } else if (bid.isBelow(last)) {
+            detector.onWeakerBid(now);
+            return false;
+        }
+        return (hasBetterClaim(bidder, bid, last) || !detector.shouldBid(now)) && detector.back(bidder, now);
     }
 
     /** Answers another member's guard. */

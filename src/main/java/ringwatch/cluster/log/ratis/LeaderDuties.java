@@ -23,6 +23,7 @@ final class LeaderDuties {
     private final int node;
     private final Logger logger;
     private final Proposals proposals;
+    private final Stopwatch sinceElection = new Stopwatch();
     private final Stopwatch sinceChange = new Stopwatch();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private int lastInvited = ReplicatedLog.NOBODY;
@@ -52,8 +53,9 @@ final class LeaderDuties {
             proposals.setPaused(false);
         }
         if (!replica.info().isLeader() || passing != null) {
-            sinceChange.reset();
+            sinceElection.reset();
         } else if (sinceChange.passed(SETTLE)
+                && (sinceElection.passed(SETTLE) || dropsTheSixth(replica, named))
                 && change.isDone()
                 && named.term >= replica.info().getCurrentTerm()) {
             // A leader that is not named may first have to seat its successor.
@@ -61,6 +63,16 @@ final class LeaderDuties {
                 nextSeats(replica, named).ifPresent(seats -> reseat(replica, seats));
             }
         }
+    }
+
+    /** That cannot wait for a new leader to settle. If a site is lost, every commit needs all members that are left until then. */
+    private boolean dropsTheSixth(Replica replica, Named named) {
+        var seats = replica.seating().current();
+        return replica.info().isLeaderReady()
+                && seats.size() == ClusterConfig.MOST_SEATS
+                && named.seats.size() < seats.size()
+                && Seat.among(named.seats, node)
+                && nodes(seats).containsAll(nodes(named.seats));
     }
 
     /**

@@ -202,6 +202,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public void seat(long term, List<Member> seats, Sites sites) {
         Invariant.check(seats.size() <= ClusterConfig.MOST_SEATS, "the log has at most six seats", seats.size());
         named = new LeaderDuties.Named(term, Seat.of(seats), sites);
+        var logOnly = seats.stream().filter(member -> !member.holdsGraph()).toList();
+        context.detector()
+                .setRunsChecks(!logOnly.isEmpty() && logOnly.stream().noneMatch(member -> member.id() == context.node()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package ringwatch.cluster.log.ratis;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -12,9 +13,6 @@ import java.util.Set;
  * election fails, Ratis's timers take over. Owned by the loop.
  */
 final class Succession {
-    /** A member whose own loop or disk has stood still this long cannot blame the leader. All may have stalled together. */
-    private static final Duration HELD_UP = Duration.ofMillis(40);
-
     /** All members are called this often, which also lets an election find its connections made. */
     private static final Duration ROUND = Duration.ofSeconds(1);
 
@@ -22,12 +20,16 @@ final class Succession {
     private final Gate gate;
     private final MemberLinks peers;
     private final FailureDetector detector;
-    private final Stopwatch sinceTick = new Stopwatch();
     private final Stopwatch sinceFit = new Stopwatch();
     private final Stopwatch sinceRound = new Stopwatch();
 
     /** The members that have yet to answer a bid, and get no second one meanwhile. */
     private final Set<Seat> asked = new HashSet<>();
+
+    private @Nullable Bidding bidding;
+
+    /** The backers are those whose latest answer was yes. A slow one's counts with the later answers of the rest. */
+    private record Bidding(Place last, Set<Seat> backers) {}
 
     Succession(Context context, Gate gate, MemberLinks peers) {
         this.context = context;
@@ -38,12 +40,12 @@ final class Succession {
 
     void tick(Replica replica, long diskLagNanos) {
         long now = System.nanoTime();
-        if (sinceTick.passed(HELD_UP)
-                || diskLagNanos >= HELD_UP.toNanos()
-                || replica.info().isLeader()) {
+        detector.onTick(now);
+        if (replica.info().isLeader()) {
+            detector.onLeading(now);
+        } else if (diskLagNanos >= FailureDetector.HELD_UP_NANOS) {
             detector.onSignOfLife(now);
         }
-        sinceTick.reset();
         if (sinceFit.passed(Settings.ELECTION_MIN)) {
             sinceFit.reset();
             peers.fitTimersTo(others(replica));
@@ -60,6 +62,8 @@ final class Succession {
         if (detector.shouldBid(now) && gate.counts() && replica.info().isFollower()) {
             // Ratis lets a member stand out of turn only if it holds an entry of the current term.
             replica.lastIfOpen().filter(last -> last.term() == term).ifPresent(last -> bid(replica, leader, last));
+        } else {
+            bidding = null;
         }
     }
 
@@ -68,23 +72,24 @@ final class Succession {
         if (!leader.isDialled()) {
             var _ = leader.call(new Message.Ping()).thenRun(() -> {
                 if (leader.isRefused()) {
-                    detector.onGone(term);
+                    detector.onGone(term, System.nanoTime());
                 }
             });
         }
     }
 
     private void bid(Replica replica, int leader, Place last) {
-        var backers = new HashSet<Seat>();
+        var bid = bidding != null && bidding.last.equals(last) ? bidding : new Bidding(last, new HashSet<>());
+        bidding = bid;
         int needed = Seating.majorityOf(replica.seating().current()) - 1;
         for (var seat : others(replica)) {
             if (seat.node() != leader && asked.add(seat)) {
                 var _ = peers.link(seat).call(new Message.Bid(last)).thenAccept(answer -> {
                     asked.remove(seat);
-                    if (answer instanceof Message.Answer(boolean yes)
-                            && yes
-                            && backers.add(seat)
-                            && backers.size() == needed) {
+                    if (!answer.equals(new Message.Answer(true))) {
+                        bid.backers.remove(seat);
+                    } else if (bid.backers.add(seat) && bid.backers.size() == needed && bid.equals(bidding)) {
+                        bidding = null;
                         stand(replica, last);
                     }
                 });

@@ -1,5 +1,7 @@
 package ringwatch.cluster.log.ratis;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.base.loop.Nanos.millis;
 
@@ -32,11 +34,11 @@ class FailureDetectorTest {
     @Test
     void aLeaderThatIsGoneIsSuspectedAtOnceAndTheNextIsNot() {
         detector.onWord(1, 7, false, 0);
-        detector.onGone(1);
+        detector.onGone(1, millis(1));
         assertThat(detector.shouldBid(millis(1))).isTrue();
 
         detector.onWord(2, 7, false, millis(20));
-        detector.onGone(1);
+        detector.onGone(1, millis(20));
         assertThat(detector.suspects(millis(21))).isFalse();
     }
 
@@ -49,6 +51,45 @@ class FailureDetectorTest {
             detector.onSignOfLife(millis(at));
         }
         assertThat(detector.suspects(millis(5100))).isTrue();
+    }
+
+    @Test
+    void aMemberThatWasHeldUpBacksAnotherOnlyAgainstAMuteLeader() {
+        detector.onWord(1, 7, false, 0);
+        detector.onTick(millis(110));
+        assertThat(detector.shouldBid(millis(110))).isFalse();
+        assertThat(detector.back(2, millis(110))).isTrue();
+
+        detector.onTick(millis(220));
+        detector.onWord(1, 7, false, millis(220));
+        assertThat(detector.back(2, millis(220))).isFalse();
+    }
+
+    @Test
+    void aMemberThatWasHeldUpBidsOnceItsLogProvesTheLongest() {
+        detector.onWord(1, 7, false, 0);
+        detector.onWeakerBid(millis(30));
+        assertThat(detector.shouldBid(millis(30))).isFalse();
+
+        detector.onTick(millis(110));
+        detector.onWeakerBid(millis(110));
+        assertThat(detector.shouldBid(millis(110))).isTrue();
+
+        detector.onWord(1, 7, false, millis(120));
+        assertThat(detector.shouldBid(millis(120))).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, false, 100", "20, false, 140", "10, true, 140"})
+    void aStarvedMemberBidsLateAndSoDoesOneThatRunsChecks(int tickMillis, boolean runsChecks, int bidsAfterMillis) {
+        detector.setRunsChecks(runsChecks);
+        for (int at = tickMillis; at <= 3000; at += tickMillis) {
+            detector.onTick(millis(at));
+            detector.onWord(1, at, false, millis(at));
+        }
+
+        assertThat(detector.shouldBid(millis(3000 + bidsAfterMillis - 1))).isFalse();
+        assertThat(detector.shouldBid(millis(3000 + bidsAfterMillis))).isTrue();
     }
 
     @Test
@@ -79,6 +120,7 @@ class FailureDetectorTest {
 
     @Test
     void aMemberBacksNobodyWhileItTrustsTheLeaderAndThenOneAtATime() {
+        detector.onWord(0, -1, false, millis(90));
         assertThat(detector.back(1, millis(99))).isFalse();
 
         assertThat(detector.back(1, millis(100))).isTrue();
