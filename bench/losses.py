@@ -78,19 +78,23 @@ def lose_sites(machines: Machines, until: int, starves: bool) -> list[Loss]:
         starver.start()
         time.sleep(2)
         began = next_second()
+        # Cutting takes some milliseconds, in which the logs would come to differ.
+        machines.signal(signal.SIGSTOP, *site)
         machines.cut(site, others)
         machines.cut(others, site)
+        machines.signal(signal.SIGCONT, *site)
         time.sleep(CUT_SECONDS)
+        leader_after = machines.ask(others[-1], "/v1/status").get("leader")
         machines.heal()
         starver.join()
-        losses.append((f"site of {site[0]}", began, began + COUNTED_SECONDS))
+        losses.append((f"site of {site[0]}, then {leader_after} led", began, began + COUNTED_SECONDS))
         time.sleep(max(0, min(began + ROUND_SECONDS, until) - time.time()))
     return losses
 
 
 def report(machines: Machines, losses: list[Loss], rows: dict[int, dict[str, str]]) -> None:
-    for node, line in logged(machines, "stands for|Taking the lead|Passing the lead|Changing the log")[-12:]:
-        print(node, line[11:23], line.split(": ", 1)[1][:60])
+    for node, line in logged(machines, "stands for|Taking the lead|Passing the lead")[-7:]:
+        print(node, line[11:23], line.split(": ", 1)[1][:24])
     longest: Counter[str] = Counter()
     for node in machines.running():
         for file in machines.data(node).glob("bursts.csv"):
