@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Loses a machine or the leader's site under `ringwatch bench`, on nodes of this machine, and prints what each loss cost.
+"""Loses a machine or the leader's site under `ringwatch bench`, on nodes of this machine, and prints what that cost.
 
   machine  the last node is killed and declared lost. Its cost counts until its shards are rebuilt
   site     the leader's site is cut off for 8 s, as often as there is time. Its cost counts for 6 s

@@ -302,7 +302,13 @@ final class Parts {
                 rebuildPace,
                 machine.disk());
         var writerEvents = new WriterEvents(
-                reporter, checks, lists, shards, stores.cutoffs(), () -> onHoldingsChanged(mules), readers::onCaseChanged);
+                reporter,
+                checks,
+                lists,
+                shards,
+                stores.cutoffs(),
+                () -> onHoldingsChanged(mules),
+                readers::onCaseChanged);
         writer = new GraphWriter(id, stores, storage.copies, writeLoops, writerEvents);
         ListQuestions.serve(questions, stores.edges(), rings.thinner());
         var listHost = new ListHost(machine, storage, writer, !onlyKeepsLog);

@@ -127,7 +127,8 @@ final class Candidacy {
         // A node that gets no service counts twice. Those that only keep the log may outnumber those that serve banks.
         boolean isWanted = doubtNanos == 0 && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
         timeoutsSince = evidenceNanos == 0 ? 0 : timeoutsSince + leader.timeouts - timeouts;
-        explicable = evidenceNanos == 0 ? 0 : explicable + tally.mostSaved() * leader.rate * stepNanos / Nanos.seconds(1);
+        explicable =
+                evidenceNanos == 0 ? 0 : explicable + tally.mostSaved() * leader.rate * stepNanos / Nanos.seconds(1);
         timeouts = leader.timeouts;
         int pace = leader.isLate ? LATE_HASTE : 1;
         evidenceNanos = Math.max(0, evidenceNanos + (isWanted ? pace : -2) * stepNanos);
@@ -141,7 +142,7 @@ final class Candidacy {
         // A member that the nodes rank lower waits longer, so the best comes first.
         long holdNanos = HOLD_NANOS * caution(leader.caution) + HOLD_NANOS * tally.ranks / (4L * tally.gaining);
         long price = caution(leader.caution) * (leader.rate - EASY_RATE) * PRICE_NANOS / Nanos.seconds(1);
-        return (evidenceNanos >= holdNanos && Math.min(timeoutsSince, explicable) >= price)
+        return (evidenceNanos >= holdNanos && Math.min(timeoutsSince, (long) explicable) >= price)
                 || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
     }
 

@@ -292,7 +292,11 @@ public final class Checkpointer {
     }
 
     private boolean hasTime() {
-        return !(quiet || wantedNow || wantedSoon || awaited || (fetching && !loops.pace().isLeisurely()))
+        return !(quiet
+                        || wantedNow
+                        || wantedSoon
+                        || awaited
+                        || (fetching && !loops.pace().isLeisurely()))
                 && stores.edges().recentBytes() < pace.recentBytesToHurry();
     }
 

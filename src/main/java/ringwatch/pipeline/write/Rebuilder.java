@@ -1,6 +1,5 @@
 package ringwatch.pipeline.write;
 
-import ringwatch.store.Disk;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Loop;
 import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Router;
+import ringwatch.store.Disk;
 
 /** Fetches the shards that this node was given and lacks, a few at a time. Owned by the writer. */
 public final class Rebuilder {
@@ -23,7 +23,13 @@ public final class Rebuilder {
 
     /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. A fetch waits while {@code awaitsRoom} for the bytes of memory that its next step takes. */
     public record Loops(
-            Loop write, Loop upkeep, Loop fetch, Router background, LongPredicate awaitsRoom, RebuildPace pace, Disk disk) {}
+            Loop write,
+            Loop upkeep,
+            Loop fetch,
+            Router background,
+            LongPredicate awaitsRoom,
+            RebuildPace pace,
+            Disk disk) {}
 
     private final GraphWriter.Stores stores;
     private final @Nullable Loops loops;

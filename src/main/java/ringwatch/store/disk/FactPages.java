@@ -1,8 +1,7 @@
 package ringwatch.store.disk;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -10,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import ringwatch.store.FactKey;
@@ -135,7 +135,8 @@ final class FactPages {
     private static int ownerOf(byte[] key) {
         return key.length < OWNER_BYTES
                 ? 0
-                : Long.hashCode(HashCommon.mix((long) WORD.get(key, 0)) + (long) WORD.get(key, OWNER_BYTES - Long.BYTES));
+                : Long.hashCode(
+                        HashCommon.mix((long) WORD.get(key, 0)) + (long) WORD.get(key, OWNER_BYTES - Long.BYTES));
     }
 
     private static long endingOf(byte[] key) {

@@ -1,11 +1,11 @@
 package ringwatch.store.disk;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.List;
-import java.util.Collections;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;

@@ -227,7 +227,10 @@ final class Inbox {
         gate.admitVote(request);
         int candidate = Seat.node(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
         if (request.getPreVote()
-                && hasBetterClaim(candidate, Place.of(TermIndex.valueOf(request.getCandidateLastEntry())), Replica.last(division()))) {
+                && hasBetterClaim(
+                        candidate,
+                        Place.of(TermIndex.valueOf(request.getCandidateLastEntry())),
+                        Replica.last(division()))) {
             rivals.onBetterClaim();
         }
         var granted = PreVote.grant(request, division());

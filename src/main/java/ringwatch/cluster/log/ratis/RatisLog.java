@@ -204,7 +204,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         named = new LeaderDuties.Named(term, Seat.of(seats), sites);
         var logOnly = seats.stream().filter(member -> !member.holdsGraph()).toList();
         context.detector()
-                .setRunsChecks(!logOnly.isEmpty() && logOnly.stream().noneMatch(member -> member.id() == context.node()));
+                .setRunsChecks(
+                        !logOnly.isEmpty() && logOnly.stream().noneMatch(member -> member.id() == context.node()));
     }
 
     @Override

@@ -1,11 +1,11 @@
 package ringwatch.cluster.log.ratis;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a failed leader sooner than Ratis, which looks at the clock only once in each of its time-outs. A follower

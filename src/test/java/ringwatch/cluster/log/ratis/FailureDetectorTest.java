@@ -1,11 +1,11 @@
 package ringwatch.cluster.log.ratis;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static ringwatch.base.loop.Nanos.millis;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FailureDetectorTest {
     private final FailureDetector detector = new FailureDetector(new Timers(), 0);
