@@ -18,6 +18,7 @@ import subprocess
 import sys
 import threading
 import time
+import urllib.request
 from collections import Counter
 from pathlib import Path
 
@@ -48,6 +49,18 @@ def leader(machines: Machines) -> int:
     return int(machines.ask(machines.running()[0], "/v1/status")["leader"])
 
 
+def refusals(machines: Machines, nodes: list[int]) -> int:
+    """By these nodes, ever. The client also counts those of nodes that are cut off."""
+    direct = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=machines.target.tls)
+    )
+    counts = []
+    for host, port in (machines.target.addresses[node] for node in nodes):
+        with direct.open(f"https://{host}:{port}/metrics", timeout=5) as reply:
+            counts += re.findall(r"^ringwatch_refusals_total\S*.* (\S+)$", reply.read().decode(), re.MULTILINE)
+    return int(sum(map(float, counts)))
+
+
 def lose_machine(machines: Machines, until: int) -> list[Loss]:
     began, rebuilt, grown = next_second(), 0, time.time()
     machines.kill(machines.nodes[-1])
@@ -74,6 +87,7 @@ def lose_sites(machines: Machines, until: int, starves: bool) -> list[Loss]:
     while time.time() + COUNTED_SECONDS + 3 < until:
         site = machines.site_of(leader(machines))
         others = [node for node in machines.nodes if node not in site]
+        refused = refusals(machines, others)
         starver = threading.Thread(target=starve, args=(machines.pid(others[0]), time.time() + 9 * starves))
         starver.start()
         time.sleep(2)
@@ -85,9 +99,11 @@ def lose_sites(machines: Machines, until: int, starves: bool) -> list[Loss]:
         machines.signal(signal.SIGCONT, *site)
         time.sleep(CUT_SECONDS)
         leader_after = machines.ask(others[-1], "/v1/status").get("leader")
+        refused = refusals(machines, others) - refused
         machines.heal()
         starver.join()
-        losses.append((f"site of {site[0]}, then {leader_after} led", began, began + COUNTED_SECONDS))
+        name = f"site of {site[0]}, then {leader_after} led, and the rest refused {refused}"
+        losses.append((name, began, began + COUNTED_SECONDS))
         time.sleep(max(0, min(began + ROUND_SECONDS, until) - time.time()))
     return losses
 
