@@ -70,13 +70,6 @@ public record Precondition(long readAt, List<Thing> reads) {
         return new Precondition(readAt, List.of(reads));
     }
 
-    public List<Thing.Alerts> alerts() {
-        return reads.stream()
-                .filter(Thing.Alerts.class::isInstance)
-                .map(Thing.Alerts.class::cast)
-                .toList();
-    }
-
     public Precondition without(Class<? extends Thing> kind) {
         return new Precondition(
                 readAt, reads.stream().filter(read -> !kind.isInstance(read)).toList());

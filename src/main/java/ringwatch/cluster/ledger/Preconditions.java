@@ -50,13 +50,21 @@ public final class Preconditions {
                 : RecentAlerts.after(ledger.decisions().alerts());
     }
 
-    /** False also if it was read too long ago to tell. */
+    /**
+     * False also if it was read too long ago to tell. Every front loop runs this for each batch of releases, some hundred times a
+     * second in a burst, so it and all that it calls use no streams.
+     */
     boolean holds(Precondition precondition, Events events, @Nullable Chunk chunk, Cutoff cutoff) {
         long forgotten = Math.max(cutoff.records(), cutoff.since() > precondition.readAt() ? cutoff.alertsAbout() : 0);
-        return precondition.reads().stream()
-                        .noneMatch(read -> read instanceof Thing.TransferRecord(long position) && position <= forgotten)
-                && recent.allow(precondition, events, chunk)
-                && alerts.allow(precondition.alerts());
+        var ofAlerts = new ArrayList<Thing.Alerts>();
+        for (var read : precondition.reads()) {
+            if (read instanceof Thing.TransferRecord(long position) && position <= forgotten) {
+                return false;
+            } else if (read instanceof Thing.Alerts each) {
+                ofAlerts.add(each);
+            }
+        }
+        return recent.allow(precondition, events, chunk) && alerts.allow(ofAlerts);
     }
 
     /** Takes each batch that is saved. */

@@ -3,11 +3,11 @@ package ringwatch.cluster.ledger;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
@@ -41,25 +41,39 @@ public final class RecentAlerts {
 
     /** False also if one was read too long ago to tell. */
     boolean allow(List<Thing.Alerts> reads) {
-        return reads.stream().collect(Collectors.groupingBy(Thing.Alerts::through)).entrySet().stream()
-                .allMatch(together -> allow(together.getKey(), together.getValue()));
+        var together = new HashMap<Long, List<Thing.Alerts>>();
+        for (var read : reads) {
+            together.computeIfAbsent(read.through(), _ -> new ArrayList<>()).add(read);
+        }
+        for (var each : together.entrySet()) {
+            if (!allow(each.getKey(), each.getValue())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean allow(long through, List<Thing.Alerts> reads) {
         var closed = new LongOpenHashSet();
-        var openOf = new Long2ObjectOpenHashMap<LongSet>();
+        var openOf = new Long2ObjectOpenHashMap<List<Name>>(reads.size());
         for (var read : reads) {
-            hashes(read.closedCases()).forEach(closed::add);
-            openOf.put(hash(read.transfer()), LongOpenHashSet.toSet(hashes(read.openCases())));
+            read.closedCases().forEach(id -> closed.add(hash(id)));
+            openOf.put(hash(read.transfer()), read.openCases());
         }
-        return through >= after
-                && alerts.reversed().stream()
-                        .takeWhile(alert -> alert.number > through)
-                        .noneMatch(alert -> closed.contains(alert.inCase)
-                                || openOf.containsKey(alert.cited[0])
-                                || LongStream.of(alert.cited)
-                                        .mapToObj(openOf::get)
-                                        .anyMatch(open -> open != null && !open.contains(alert.inCase)));
+        for (var alert : alerts.reversed()) {
+            if (alert.number <= through) {
+                break;
+            } else if (closed.contains(alert.inCase) || openOf.containsKey(alert.cited[0])) {
+                return false;
+            }
+            for (long cited : alert.cited) {
+                var open = openOf.get(cited);
+                if (open != null && hashes(open).noneMatch(inCase -> inCase == alert.inCase)) {
+                    return false;
+                }
+            }
+        }
+        return through >= after;
     }
 
     void note(Alert strong) {

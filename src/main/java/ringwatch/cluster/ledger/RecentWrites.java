@@ -2,7 +2,7 @@ package ringwatch.cluster.ledger;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -58,15 +58,16 @@ public final class RecentWrites {
     boolean allow(Precondition precondition, Events events, @Nullable Chunk chunk) {
         long source = sourceOf(chunk);
         long readAt = precondition.readAt();
-        var changed = lanes.stream()
-                .filter(lane -> lane.mayConcern(events, precondition) && lane.hasOthersAbove(readAt, source))
-                .toList();
-        if (changed.isEmpty()) {
-            return true;
+        WriteSet claims = null;
+        for (var lane : lanes) {
+            if (lane.mayConcern(events, precondition) && lane.hasOthersAbove(readAt, source)) {
+                claims = claims != null ? claims : WriteSet.claimsOf(events, precondition.reads());
+                if (!lane.allows(lane.holdsRows() ? claims.rows() : claims.others, source, readAt)) {
+                    return false;
+                }
+            }
         }
-        var claims = WriteSet.claimsOf(events, precondition.reads());
-        return changed.stream()
-                .allMatch(lane -> lane.allows(lane.holdsRows() ? claims.rows() : claims.others, source, readAt));
+        return true;
     }
 
     void note(WriteSet writes, @Nullable Chunk chunk, long lastPosition) {
@@ -123,18 +124,23 @@ public final class RecentWrites {
         }
 
         boolean hasOthersAbove(long position, long source) {
-            return othersAbove(batches, position, source).findAny().isPresent()
-                    || hasForgottenOthersAbove(position, source);
+            return !othersAbove(batches, position, source).isEmpty() || hasForgottenOthersAbove(position, source);
         }
 
         private boolean hasForgottenOthersAbove(long position, long source) {
-            return othersAbove(forgotten, position, source).findAny().isPresent();
+            return !othersAbove(forgotten, position, source).isEmpty();
         }
 
-        private static Stream<Kept> othersAbove(Deque<Kept> batches, long position, long source) {
-            return batches.reversed().stream()
-                    .takeWhile(batch -> batch.through > position)
-                    .filter(batch -> source == NO_FILE || batch.source != source);
+        private static List<Kept> othersAbove(ArrayDeque<Kept> batches, long position, long source) {
+            var others = new ArrayList<Kept>();
+            for (var batch : batches.reversed()) {
+                if (batch.through <= position) {
+                    break;
+                } else if (source == NO_FILE || batch.source != source) {
+                    others.add(batch);
+                }
+            }
+            return others;
         }
 
         void add(int writes, Supplier<long[]> hashes, long source, long through) {
@@ -170,7 +176,7 @@ public final class RecentWrites {
             if (wanted.isEmpty()) {
                 return true;
             }
-            for (var batch : othersAbove(batches, readAt, source).toList()) {
+            for (var batch : othersAbove(batches, readAt, source)) {
                 long[] saved = batch.writes.get();
                 for (int i = 0; i < saved.length; i += WriteSet.WIDTH) {
                     if (batch.through - saved[i + 2] > readAt

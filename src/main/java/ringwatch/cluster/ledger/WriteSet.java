@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Chunk;
@@ -34,6 +33,9 @@ final class WriteSet {
 
     /** No write has this value, so it contradicts all. */
     private static final long READ = 1;
+
+    private static final List<Flag> FLAGS = List.of(Flag.values());
+    private static final long[] ALL_RULES = new WriteSet().allRules();
 
     private enum Kind {
         ACCOUNT,
@@ -287,30 +289,36 @@ final class WriteSet {
     }
 
     private void put(Thing thing) {
-        LongStream hashes = switch (thing) {
-            case Thing.Flags(var account) -> Stream.of(Flag.values()).mapToLong(flag -> flag(account, flag));
-            case Thing.CaseState(var id) -> LongStream.of(thing(Kind.STATE, id).getAsLong());
-            case Thing.CaseWork(var id) ->
-                LongStream.of(thing(Kind.ACTED_ON, id).getAsLong());
+        switch (thing) {
+            case Thing.Flags(var account) -> FLAGS.forEach(flag -> put(flag(account, flag), TOUCHED));
+            case Thing.CaseState(var id) -> touch(others, thing(Kind.STATE, id));
+            case Thing.CaseWork(var id) -> touch(others, thing(Kind.ACTED_ON, id));
             case Thing.Actions(var target, var subject) ->
-                LongStream.of(
-                        thing(Kind.ACTIONS, subject).putInt(target.ordinal()).getAsLong());
-            case Thing.Holders holders ->
-                LongStream.of(thing(Kind.HOLDERS, holders.identifier()).getAsLong());
-            case Thing.AnyCase _ -> LongStream.of(thing(Kind.ANY_CASE).getAsLong());
-            case Thing.AnyConfirmation _ ->
-                LongStream.of(thing(Kind.ANY_CONFIRMATION).getAsLong());
-            case Thing.AllRules _ ->
-                LongStream.concat(
-                        Rules.Field.ALL.stream().mapToLong(this::rule),
-                        ReasonRules.settingNames().mapToLong(this::rule));
+                touch(others, thing(Kind.ACTIONS, subject).putInt(target.ordinal()));
+            case Thing.Holders holders -> touch(rows, thing(Kind.HOLDERS, holders.identifier()));
+            case Thing.AnyCase _ -> touch(others, thing(Kind.ANY_CASE));
+            case Thing.AnyConfirmation _ -> touch(others, thing(Kind.ANY_CONFIRMATION));
+            case Thing.AllRules _ -> {
+                for (long rule : ALL_RULES) {
+                    put(rule, TOUCHED);
+                }
+            }
             case Thing.Outcomes(long position) ->
-                LongStream.of(thing(Kind.OUTCOMES).putLong(position).getAsLong());
-            case Thing.TransferRecord _, Thing.Removed _, Thing.Unlinked _, Thing.Alerts _, Thing.Row _ ->
-                LongStream.empty(); // None has a hash of its own.
-        };
-        var lane = thing instanceof Thing.Outcomes || thing instanceof Thing.Holders ? rows : others;
-        hashes.forEach(hashed -> put(lane, hashed, TOUCHED));
+                touch(rows, thing(Kind.OUTCOMES).putLong(position));
+            // None has a hash of its own.
+            case Thing.TransferRecord _, Thing.Removed _, Thing.Unlinked _, Thing.Alerts _, Thing.Row _ -> {}
+        }
+    }
+
+    private long[] allRules() {
+        return LongStream.concat(
+                        Rules.Field.ALL.stream().mapToLong(this::rule),
+                        ReasonRules.settingNames().mapToLong(this::rule))
+                .toArray();
+    }
+
+    private void touch(LongArrayList writes, HashStream64 thing) {
+        put(writes, thing.getAsLong(), TOUCHED);
     }
 
     private void put(long thing, long value) {
