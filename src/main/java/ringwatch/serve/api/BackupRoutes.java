@@ -10,6 +10,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.serve.Service;
 import ringwatch.serve.backup.Backup;
 import ringwatch.serve.backup.Cursor;
+import ringwatch.serve.backup.PackedPart;
 import ringwatch.serve.backup.Part;
 import ringwatch.serve.backup.Snapshot;
 
@@ -61,7 +62,12 @@ final class BackupRoutes {
         Supplier<RuntimeException> bad =
                 () -> new BadInput("cursor", text, "one from a backup of this cluster, by this release");
         var cursor = Cursor.parse(text).orElseThrow(bad);
+        boolean isPacked = "true".equals(call.query("packed"));
         call.reserve(PAGE_BYTES);
-        return call.read(service.controls().part(cursor), bad, found -> Reply.ok(BINARY, Part.SEALED.seal(found)));
+        return call.read(
+                service.controls().part(cursor),
+                bad,
+                found -> Reply.ok(
+                        BINARY, isPacked ? PackedPart.SEALED.seal(PackedPart.of(found)) : Part.SEALED.seal(found)));
     }
 }

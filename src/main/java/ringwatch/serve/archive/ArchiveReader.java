@@ -1,7 +1,6 @@
 package ringwatch.serve.archive;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.serve.shelf.Shelf;
@@ -12,7 +11,7 @@ public final class ArchiveReader {
     private final Shelf shelf;
     private final Label.Found found;
     private final Label label;
-    private final ArrayDeque<String> unread;
+    private final ReadAhead unread;
     private @Nullable Segment segment;
     private ReplicatedLog.@Nullable Entry last;
 
@@ -23,15 +22,12 @@ public final class ArchiveReader {
         if (!label.cluster().equals(cluster)) {
             throw otherHistory("it is of cluster " + label.cluster() + ", and the backup of cluster " + cluster);
         }
-        var names = Segment.namesOn(shelf);
-        int earlier = (int) names.stream()
-                .filter(name -> Segment.afterIndexOf(name) < backupIndex)
-                .count();
-        if (earlier == 0 && !names.isEmpty()) {
+        var names = Segment.namesFrom(shelf, backupIndex);
+        if (!names.isEmpty() && Segment.afterIndexOf(names.getFirst()) >= backupIndex) {
             throw gap("it begins after entry " + Segment.afterIndexOf(names.getFirst())
                     + " of the log, and the backup ends at entry " + backupIndex + ". It needs a later backup");
         }
-        unread = new ArrayDeque<>(names.subList(Math.max(0, earlier - 1), names.size()));
+        unread = new ReadAhead(shelf, names);
     }
 
     /** Reads only the label, and fails unless these keys open it. */
@@ -43,12 +39,13 @@ public final class ArchiveReader {
     public @Nullable Block next() throws IOException {
         var before = segment;
         var block = before == null ? null : before.next();
-        if (block == null && !unread.isEmpty()) {
-            var name = unread.remove();
+        if (block == null && unread.hasNext()) {
+            var file = unread.next();
+            var name = file.name();
             if (before != null && readThrough() != Segment.afterIndexOf(name)) {
                 throw lacks(Segment.afterIndexOf(name));
             }
-            segment = new Segment(shelf, name, found);
+            segment = new Segment(shelf, name, file.content(), found);
             return next();
         } else if (block == null) {
             if (label.lastIndex() > readThrough()) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.ledger.Envelope;
@@ -20,6 +22,9 @@ public final class ArchiveWriter {
     /** A reader has a whole file in memory. */
     public static final int SEGMENT_BYTES = 32 << 20;
 
+    /** The oldest files may be deleted at any time. In a bucket, it looks for that once in so many blocks. */
+    private static final int BLOCKS_PER_LOOK = 100;
+
     private static final String OWN_FOLDER = ". Each cluster needs a folder of its own, and so does a restored one";
 
     private final Shelf shelf;
@@ -30,6 +35,7 @@ public final class ArchiveWriter {
     private String segment = "";
     private long length;
     private long afterIndex;
+    private long begun;
     private boolean isCopy;
     private boolean isRemounted;
 
@@ -37,9 +43,9 @@ public final class ArchiveWriter {
     public ArchiveWriter(Shelf shelf, Vault vault, String cluster, String idIfNew, int segmentBytes)
             throws IOException {
         this.shelf = shelf;
-        this.segmentBytes = segmentBytes;
+        this.segmentBytes = shelf.canAppend() ? segmentBytes : 0;
         this.idIfNew = idIfNew;
-        if (shelf.list().isEmpty()) {
+        if (shelf.isEmpty()) {
             shelf.claim(Mark.PLACE);
             shelf.claim(Mark.MOUNT);
             var _ = new Label(cluster, idIfNew, 0, 0).writeTo(shelf, vault);
@@ -58,16 +64,16 @@ public final class ArchiveWriter {
         }
         isCopy = !shelf.isClaimed(Mark.PLACE);
         isRemounted = !shelf.isClaimed(Mark.MOUNT);
-        findEnd(Segment.namesOn(shelf));
+        findEnd();
     }
 
     /** Creates the shelf if need be, and keeps other archivers out. */
-    public static Closeable lock(Shelf shelf) throws IOException {
-        if (!shelf.prepare() && !shelf.list().contains(Label.FILE)) {
+    public static Closeable lock(Shelf shelf, Consumer<IOException> onLost) throws IOException {
+        if (!shelf.prepare() && !Label.isOn(shelf)) {
             throw new IOException(
                     shelf.where() + " is neither empty nor an archive. Give each archive a folder of its own");
         }
-        return shelf.lock();
+        return shelf.lock(onLost);
     }
 
     /** Goes on under this vault's key, and tells whether that is news. What it has stays as it is, and it never goes back to plain. */
@@ -82,6 +88,11 @@ public final class ArchiveWriter {
 
     public boolean isEncrypted() {
         return found.vault().encrypts();
+    }
+
+    /** Whether each block is a file of its own. */
+    boolean paysForEachBlock() {
+        return !shelf.canAppend();
     }
 
     String cluster() {
@@ -122,7 +133,14 @@ public final class ArchiveWriter {
             begin(Segment.nameAfter(block.afterIndex()));
         }
         var bytes = Segment.encode(block, segment, found.vault());
-        shelf.append(segment, length, bytes);
+        try {
+            shelf.append(segment, length, bytes);
+        } catch (FileAlreadyExistsException e) {
+            // A write that was given up has arrived after all, or an archiver that has yet to learn that it was
+            // replaced came first.
+            findEnd();
+            throw e;
+        }
         length += bytes.length;
         last = entries.getLast();
     }
@@ -159,34 +177,50 @@ public final class ArchiveWriter {
     }
 
     private void begin(String name) throws IOException {
-        var names = Segment.namesOn(shelf);
-        if (last == null) {
-            for (var torn : names) {
+        if (last == null && shelf.canAppend()) {
+            for (var torn : Segment.namesFrom(shelf, 0)) {
                 shelf.delete(torn);
             }
         }
-        afterIndex = Segment.afterIndexOf(last == null || names.isEmpty() ? name : names.getFirst());
+        if (last == null || shelf.canAppend() || ++begun % BLOCKS_PER_LOOK == 0) {
+            afterIndex = Segment.afterIndexOf(Segment.oldestOn(shelf).orElse(name));
+        }
         segment = name;
         length = 0;
     }
 
-    private void findEnd(List<String> names) throws IOException {
+    private void findEnd() throws IOException {
+        var names = Segment.namesFrom(shelf, found.label().lastIndex());
         if (!names.isEmpty()) {
             var newest = new Segment(shelf, names.getLast(), found);
-            last = newest.lastEntry();
+            long newestAfter = Segment.afterIndexOf(newest.name);
+            var end = newest.lastEntry();
+            var oldest = Segment.oldestOn(shelf).orElse(newest.name);
+            if (end == null && !oldest.equals(newest.name)) {
+                var before =
+                        new Segment(shelf, Segment.namesFrom(shelf, newestAfter).getFirst(), found).lastEntry();
+                if (before == null || before.index() != newestAfter) {
+                    throw lacksItsEnd();
+                }
+                end = before;
+            }
+            if (end != null && newest.soundBytes() == 0 && !shelf.canAppend()) {
+                shelf.delete(newest.name);
+            }
+            last = end;
             segment = newest.name;
             length = newest.soundBytes();
-            afterIndex = Segment.afterIndexOf(names.getFirst());
-            if (last == null && names.size() > 1) {
-                var before = new Segment(shelf, names.get(names.size() - 2), found).lastEntry();
-                last = before != null && before.index() == Segment.afterIndexOf(segment) ? before : null;
-            }
+            afterIndex = Segment.afterIndexOf(oldest);
         }
-        if (last == null && (found.label().lastIndex() > 0 || names.size() > 1)) {
-            throw Label.damaged(shelf, "its last entries are missing. Start a new archive, and then take a backup");
-        } else if (last != null && last.index() >= found.label().lastIndex()) {
+        if (last == null && (found.label().lastIndex() > 0 || (!names.isEmpty() && !shelf.canAppend()))) {
+            throw lacksItsEnd();
+        } else if (last != null && last.index() >= found.label().lastIndex() && shelf.canAppend()) {
             // An archiver that was killed may have written the last block and not forced it.
             shelf.append(segment, length, new byte[0]);
         }
+    }
+
+    private IOException lacksItsEnd() {
+        return Label.damaged(shelf, "its last entries are missing. Start a new archive, and then take a backup");
     }
 }

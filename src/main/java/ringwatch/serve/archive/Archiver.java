@@ -18,6 +18,9 @@ public final class Archiver {
     /** With one trip and one sync, this is what the loss of the whole cluster costs. */
     private static final long PAUSE_NANOS = Nanos.millis(100);
 
+    /** In a bucket. Each block is an object there, which costs a fee, and a round trip in a restore. */
+    private static final long OBJECT_PAUSE_NANOS = Nanos.millis(500);
+
     private static final int FORMAT_OF_FORKS = 6;
     private static final long TELL_NANOS = Nanos.seconds(1);
     private static final long DISK_RETRY_NANOS = Nanos.seconds(1);
@@ -263,7 +266,8 @@ public final class Archiver {
             try {
                 writer.append(afterIndex, entries, chunks);
                 listener.onCopied(index);
-                later(page.isFull() || !chunks.isEmpty() ? 0 : PAUSE_NANOS, Archiver.this::copy);
+                long pauseNanos = writer.paysForEachBlock() ? OBJECT_PAUSE_NANOS : PAUSE_NANOS;
+                later(page.isFull() || !chunks.isEmpty() ? 0 : pauseNanos, Archiver.this::copy);
             } catch (IOException e) {
                 onDiskFailed(e);
                 later(DISK_RETRY_NANOS, Archiver.this::copy);

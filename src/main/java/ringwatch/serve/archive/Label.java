@@ -34,13 +34,22 @@ record Label(
             stored = shelf.read(FILE);
         } catch (NoSuchFileException _) {
             // A missing folder has a message of its own.
-            var _ = shelf.list();
+            var _ = shelf.isEmpty();
             throw new IOException(shelf.where() + " holds no archive: it has no file named " + FILE);
         }
         var label = keys.unlock(stored, PURPOSE, nameOf(shelf))
                 .flatMap(SEALED::open)
                 .orElseThrow(() -> damaged(shelf, FILE + " fails its checksum"));
         return new Found(label, keys.thatOf(stored, nameOf(shelf)));
+    }
+
+    static boolean isOn(Shelf shelf) throws IOException {
+        try {
+            var _ = shelf.read(FILE);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     static String nameOf(Shelf shelf) {

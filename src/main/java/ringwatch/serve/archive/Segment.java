@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.Sealed;
@@ -14,6 +15,8 @@ import ringwatch.serve.shelf.Vault;
 
 /** Reads one file of an archive: blocks, each encrypted by itself and behind its length. It is named after the index that its first block follows. */
 final class Segment {
+    private static final String PREFIX = "log-";
+    private static final long FIRST_LOOK_BACK = 1024;
     private static final Pattern NAME = Pattern.compile("log-\\d{18}");
     private static final Sealed<Block> SEALED = new Sealed<>(Block.class, 1);
 
@@ -23,15 +26,44 @@ final class Segment {
     private final String archiveName;
 
     Segment(Shelf shelf, String name, Label.Found archive) throws IOException {
+        this(shelf, name, shelf.read(name), archive);
+    }
+
+    Segment(Shelf shelf, String name, byte[] content, Label.Found archive) {
         this.archive = archive;
         this.archiveName = Label.nameOf(shelf);
         this.name = name;
-        this.bytes = ByteBuffer.wrap(shelf.read(name));
+        this.bytes = ByteBuffer.wrap(content);
     }
 
-    /** Oldest first. */
-    static List<String> namesOn(Shelf shelf) throws IOException {
-        return shelf.list().stream().filter(NAME.asMatchPredicate()).toList();
+    /** The last file that begins before this entry, if there is one, and all later ones. Oldest first. */
+    static List<String> namesFrom(Shelf shelf, long index) throws IOException {
+        // An archive in a bucket has millions of files, so it looks back only as far as it must.
+        long from = index;
+        for (long back = FIRST_LOOK_BACK; from >= 0; back *= 4) {
+            from = index - back;
+            var next = namesAbove(shelf, from, 1);
+            if (!next.isEmpty() && afterIndexOf(next.getFirst()) < index) {
+                break;
+            }
+        }
+        var names = namesAbove(shelf, from, Integer.MAX_VALUE);
+        int earlier =
+                (int) names.stream().filter(name -> afterIndexOf(name) < index).count();
+        return names.subList(Math.max(0, earlier - 1), names.size());
+    }
+
+    static Optional<String> oldestOn(Shelf shelf) throws IOException {
+        return namesAbove(shelf, -1, 1).stream().findFirst();
+    }
+
+    /** At least so many, if there are. Other files may lie among them. */
+    private static List<String> namesAbove(Shelf shelf, long index, int least) throws IOException {
+        var listed = shelf.list(index < 0 ? PREFIX : nameAfter(index), least);
+        var names = listed.stream().filter(NAME.asMatchPredicate()).toList();
+        return names.size() < least && listed.size() == least && least < Integer.MAX_VALUE
+                ? namesAbove(shelf, index, Integer.MAX_VALUE)
+                : names;
     }
 
     static String nameAfter(long index) {

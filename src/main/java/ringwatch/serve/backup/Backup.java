@@ -9,8 +9,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -63,17 +65,23 @@ public final class Backup {
     /** Copies a running cluster onto a new or empty shelf, under the key that its ledger calls for. */
     public static Backup take(RingwatchClient cluster, Shelf shelf, Function<LedgerState, Vault> keying)
             throws IOException, InterruptedException, ExecutionException {
-        var snapshot = fetch(cluster, "/v1/backup?with_lineage=true&id=" + UUID.randomUUID(), Snapshot.SEALED);
-        var lineage = fetch(cluster, "/v1/backup/lineage", LINEAGE);
+        var snapshot = fetch(cluster, "/v1/backup?with_lineage=true&id=" + UUID.randomUUID(), Snapshot.SEALED::open)
+                .join();
+        var lineage = fetch(cluster, "/v1/backup/lineage", LINEAGE::open).join();
         return take(
                 snapshot,
                 lineage,
-                cursor -> fetch(cluster, "/v1/backup/" + cursor.text(), Part.SEALED),
+                cursor -> fetch(cluster, "/v1/backup/" + cursor.text() + "?packed=true", PackedPart::in),
                 shelf,
                 keying.apply(snapshot.ledger()));
     }
 
-    static Backup take(Snapshot snapshot, Lineage lineage, Function<Cursor, Part> parts, Shelf shelf, Vault vault)
+    static Backup take(
+            Snapshot snapshot,
+            Lineage lineage,
+            Function<Cursor, CompletableFuture<PackedPart>> parts,
+            Shelf shelf,
+            Vault vault)
             throws IOException, InterruptedException, ExecutionException {
         Formats.requireKnown(FormatHistory.formatOf(snapshot.ledger()), "The cluster");
         var id = UUID.randomUUID().toString();
@@ -85,7 +93,7 @@ public final class Backup {
                 order.size(),
                 shardsAtOnce(snapshot),
                 turn -> new ShardFile(shelf, vault, id, order.get(turn))
-                        .write(horizon, cursor -> whole(parts.apply(cursor), needed)));
+                        .write(horizon, cursor -> parts.apply(cursor).thenApply(part -> whole(part, needed))));
         var digests = new ArrayList<byte[]>();
         for (int shard = 0; shard < order.size(); shard++) {
             digests.add(written.get(order.indexOf(shard)));
@@ -227,7 +235,7 @@ public final class Backup {
                 .toList();
     }
 
-    private static Part whole(Part part, long neededSince) {
+    private static PackedPart whole(PackedPart part, long neededSince) {
         if (part.erasedSince() > neededSince) {
             throw new CallFailed(
                     "A node erased what had outlived the retention while the backup still needed it. Take it again");
@@ -248,9 +256,10 @@ public final class Backup {
         }
     }
 
-    private static <T> T fetch(RingwatchClient cluster, String path, Sealed<T> sealed) {
-        var reply = cluster.get(path).join().orThrow();
-        return sealed.open(reply.body())
-                .orElseThrow(() -> new CallFailed(reply.node() + " sent a page that fails its checksum"));
+    private static <T> CompletableFuture<T> fetch(
+            RingwatchClient cluster, String path, Function<byte[], Optional<T>> opener) {
+        return cluster.get(path)
+                .thenApplyAsync(reply -> opener.apply(reply.orThrow().body())
+                        .orElseThrow(() -> new CallFailed(reply.node() + " sent a page that fails its checksum")));
     }
 }

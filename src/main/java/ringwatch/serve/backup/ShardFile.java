@@ -1,5 +1,7 @@
 package ringwatch.serve.backup;
 
+import ringwatch.base.wire.Zstandard;
+import java.nio.ByteBuffer;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import java.io.DataInputStream;
@@ -13,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.Deflater;
@@ -32,19 +35,21 @@ record ShardFile(Shelf shelf, Vault vault, String backupId, int shard) {
     private static final int LEVEL = 1;
 
     /** Walks the shard and forces the file to disk. Gives the digest of a plain file, and else no bytes. */
-    byte[] write(Horizon horizon, Function<Cursor, Part> fetch) throws IOException {
+    byte[] write(Horizon horizon, Function<Cursor, CompletableFuture<PackedPart>> fetch) throws IOException {
         var digest = Digests.sha256();
         shelf.write(name(), file -> {
-            try (var out = new DataOutputStream(
-                    vault.encrypts()
-                            ? new ZstdOutputStreamNoFinalizer(vault.encrypting(file, purpose()), LEVEL)
-                            : new QuickGzip(new DigestOutputStream(file, digest)))) {
-                for (var cursor = Cursor.first(horizon, shard); cursor != null; ) {
-                    var part = fetch.apply(cursor);
-                    var bytes = Part.SEALED.seal(part);
-                    out.writeInt(bytes.length);
-                    out.write(bytes);
-                    cursor = part.next();
+            try (var out = vault.encrypts()
+                    ? vault.encrypting(file, purpose())
+                    : new QuickGzip(new DigestOutputStream(file, digest))) {
+                for (var coming = fetch.apply(Cursor.first(horizon, shard)); coming != null; ) {
+                    var part = coming.join();
+                    coming = part.next() == null ? null : fetch.apply(part.next());
+                    var bytes = ByteBuffer.allocate(Integer.BYTES + part.sealedPart().length)
+                            .putInt(part.sealedPart().length)
+                            .put(part.sealedPart())
+                            .array();
+                    // A frame for each part packs faster than a stream does, and frames in a row read as one stream.
+                    out.write(vault.encrypts() ? Zstandard.compress(bytes, LEVEL, 0) : bytes);
                 }
             }
         });

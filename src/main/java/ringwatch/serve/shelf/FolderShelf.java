@@ -10,25 +10,23 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
 import ringwatch.base.files.Folders;
 
 /** A real folder. It opens each file anew, so it notices when the folder is deleted or unmounted. */
 public record FolderShelf(Path folder) implements Shelf {
-    private static final String LOCK = "lock";
     private static final String DRAFT = "draft";
     private static final int BUFFER_BYTES = 1 << 18;
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
     @Override
     public boolean prepare() throws IOException {
-        boolean isEmpty = Files.notExists(folder) || (Files.isDirectory(folder) && list().isEmpty());
+        boolean isEmpty = Files.notExists(folder) || (Files.isDirectory(folder) && isEmpty());
         if (isEmpty) {
             Folders.createPrivate(folder);
         }
@@ -36,7 +34,7 @@ public record FolderShelf(Path folder) implements Shelf {
     }
 
     @Override
-    public Closeable lock() throws IOException {
+    public Closeable lock(Consumer<IOException> onLost) throws IOException {
         var file = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
         if (file.tryLock() == null) {
             file.close();
@@ -66,30 +64,17 @@ public record FolderShelf(Path folder) implements Shelf {
     }
 
     @Override
-    public String claimed(Mark mark) throws IOException {
-        var file = folder.resolve(fileOf(mark));
-        return Files.notExists(file) ? "" : new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-    }
-
-    @Override
-    public void claim(Mark mark) throws IOException {
-        replace(fileOf(mark), present(mark).getBytes(StandardCharsets.UTF_8));
-    }
-
-    private static String fileOf(Mark mark) {
-        return mark.name().toLowerCase(Locale.ROOT);
-    }
-
-    @Override
-    public List<String> list() throws IOException {
+    public List<String> list(String after, int most) throws IOException {
         if (!Files.isDirectory(folder)) {
             throw new IOException(folder + " is not a folder");
         }
         try (var files = Files.list(folder)) {
             return files.map(file -> folder.relativize(file).toString())
-                    .filter(name -> !List.of(LOCK, DRAFT, fileOf(Mark.PLACE), fileOf(Mark.MOUNT), "lost+found")
+                    .filter(name -> !List.of(LOCK, DRAFT, Mark.PLACE.file(), Mark.MOUNT.file(), "lost+found")
                             .contains(name))
+                    .filter(name -> name.compareTo(after) > 0)
                     .sorted()
+                    .limit(most)
                     .toList();
         }
     }

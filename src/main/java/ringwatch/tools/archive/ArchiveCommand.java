@@ -44,8 +44,8 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
     @Parameters(
             paramLabel = "TO",
             arity = "0..1",
-            converter = ShelfName.class,
-            description = "A new or empty folder, or this cluster's archive.")
+            converter = ShelfName.Brief.class,
+            description = "A new or empty folder or s3://BUCKET/PREFIX, or this cluster's archive.")
     private @Nullable Shelf to;
 
     @Option(names = "--once", description = "Stop when all that was saved at the start is copied.")
@@ -77,12 +77,12 @@ public final class ArchiveCommand extends Printing implements Callable<Integer> 
         if (once && tokenFile.equals(folder.tokenFile())) {
             var _ = dir.clientSettings();
         }
-        try (var _ = ArchiveWriter.lock(to);
-                var loop = new CommandLoop();
+        try (var loop = new CommandLoop();
+                var _ = ArchiveWriter.lock(to, loop.exitStatus::completeExceptionally);
                 var nodes = new HttpCluster(folder, tokenFile, loop)) {
             var progress = new Progress(loop, to.where(), new Keying(folder));
             // A new archive waits to learn its key. An old one goes on under its own, even while the log has no leader.
-            var vault = to.list().isEmpty()
+            var vault = to.isEmpty()
                     ? progress.vaultFor(nodes.awaitStanding(progress::onSetback))
                     : new Vault(folder.backupKeys(), null);
             var writer =

@@ -1,5 +1,6 @@
 package ringwatch.tools.cli;
 
+import ringwatch.client.RingwatchClient;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -24,10 +25,17 @@ import ringwatch.tools.command.ShelfName;
         name = "backup",
         description = "Writes a consistent, encrypted backup of a running cluster. `up --restore` reads it.")
 final class BackupCommand extends Printing implements Callable<Integer> {
+    /** Receiving the pages is about a quarter of the work. */
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
     @Mixin
     private DirOption dir = new DirOption();
 
-    @Parameters(paramLabel = "TO", arity = "0..1", converter = ShelfName.class, description = "A new or empty folder.")
+    @Parameters(
+            paramLabel = "TO",
+            arity = "0..1",
+            converter = ShelfName.class,
+            description = "A new or empty folder, or s3://BUCKET/PREFIX.")
     private @Nullable Shelf to;
 
     @Option(
@@ -42,7 +50,7 @@ final class BackupCommand extends Printing implements Callable<Integer> {
             throw mistake("Give either TO or --new-key");
         }
         var keying = new Keying(dir.folder());
-        try (var client = dir.connect()) {
+        try (var client = new RingwatchClient(dir.clientSettings().withThreads(THREADS))) {
             if (to == null) {
                 out().println("The new key is " + keying.replace(client).id() + ". Give each archiver the new file.");
                 out().println(keying.advice());

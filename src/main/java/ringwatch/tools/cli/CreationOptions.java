@@ -68,7 +68,7 @@ final class CreationOptions {
             names = "--restore",
             paramLabel = "BACKUP",
             converter = ShelfName.class,
-            description = "Start from a backup, whose currency and zone are kept.")
+            description = "Start from a backup in a folder or at s3://BUCKET/PREFIX. Its currency and zone are kept.")
     private @Nullable Shelf restore;
 
     @Option(

@@ -123,7 +123,7 @@ class ArchiveFilesTest {
     @Test
     void anyMissingFileIsAGapUnlessItEndsBeforeTheBackup() throws IOException {
         fill(writerOn(shelf), 1, 12);
-        var names = Segment.namesOn(shelf);
+        var names = Segment.namesFrom(shelf, 0);
         assertThat(names).hasSize(4);
 
         for (var name : names) {
@@ -182,15 +182,15 @@ class ArchiveFilesTest {
     @Test
     void aRealFolderMustBeTheArchivesOwnAndStayThere(@TempDir Path scratch) throws IOException {
         var folder = new FolderShelf(scratch.resolve("to"));
-        try (var _ = ArchiveWriter.lock(folder)) {
+        try (var _ = ArchiveWriter.lock(folder, _ -> {})) {
             var writer = fill(writerOn(folder), 1, 5);
             assertThat(indexesOn(folder, 1)).isEqualTo(range(1, 5));
 
-            folder.delete(Segment.namesOn(folder).getLast());
+            folder.delete(Segment.namesFrom(folder, 0).getLast());
 
             assertThatThrownBy(() -> fill(writer, 6, 6)).hasMessageContaining("is gone");
         }
-        assertThatThrownBy(() -> ArchiveWriter.lock(new FolderShelf(scratch)))
+        assertThatThrownBy(() -> ArchiveWriter.lock(new FolderShelf(scratch), _ -> {}))
                 .hasMessageContaining("neither empty nor an archive");
     }
 
@@ -228,16 +228,16 @@ class ArchiveFilesTest {
 
     private static String idAfterRun(Path path, long index) throws IOException {
         var folder = new FolderShelf(path);
-        try (var _ = ArchiveWriter.lock(folder)) {
+        try (var _ = ArchiveWriter.lock(folder, _ -> {})) {
             return fill(writerOn(folder), index, index).id();
         }
     }
 
-    private static ArchiveWriter writerOn(Shelf shelf) throws IOException {
+    static ArchiveWriter writerOn(Shelf shelf) throws IOException {
         return new ArchiveWriter(shelf, Vaults.FIRST, "hub", "id", SEGMENT_BYTES);
     }
 
-    private static ArchiveWriter fill(ArchiveWriter writer, long from, long through) throws IOException {
+    static ArchiveWriter fill(ArchiveWriter writer, long from, long through) throws IOException {
         for (long index : range(from, through)) {
             writer.append(0, List.of(new ReplicatedLog.Entry(index, 1, Envelope.seal(index, List.of()))), List.of());
             var _ = writer.vouch();
@@ -245,7 +245,7 @@ class ArchiveFilesTest {
         return writer;
     }
 
-    private static List<Long> indexesOn(Shelf shelf, long backupIndex) throws IOException {
+    static List<Long> indexesOn(Shelf shelf, long backupIndex) throws IOException {
         return indexesOn(shelf, Vaults.FIRST, backupIndex);
     }
 
@@ -258,7 +258,7 @@ class ArchiveFilesTest {
         return indexes;
     }
 
-    private static List<Long> range(long from, long through) {
+    static List<Long> range(long from, long through) {
         return LongStream.rangeClosed(from, through).boxed().toList();
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import ringwatch.serve.shelf.Shelf;
@@ -64,9 +65,13 @@ public final class MemoryShelf implements Shelf {
         }
     }
 
-    @Override
     public List<String> list() {
         return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public List<String> list(String after, int most) {
+        return files.tailMap(after, false).keySet().stream().limit(most).toList();
     }
 
     @Override
@@ -75,7 +80,7 @@ public final class MemoryShelf implements Shelf {
     }
 
     @Override
-    public Closeable lock() {
+    public Closeable lock(Consumer<IOException> onLost) {
         return () -> {};
     }
 

@@ -48,7 +48,7 @@ final class ReplayBenchmark {
     public static void main(String[] args) throws IOException {
         var folder = Path.of(args[0]);
         var shelf = new FolderShelf(Files.createDirectories(folder.resolve("archive")));
-        shelf.lock().close();
+        shelf.lock(_ -> {}).close();
         long transfers = Long.parseLong(args[2]) * 1_000_000;
         var snapshot = write(shelf, new Meridian(Long.parseLong(args[1]), 1), transfers);
         long startNanos = System.nanoTime();

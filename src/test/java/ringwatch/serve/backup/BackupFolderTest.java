@@ -103,7 +103,7 @@ class BackupFolderTest {
     private void fill(Path backup, Path archive) throws Exception {
         backUp(backup);
         var shelf = new FolderShelf(archive);
-        try (var _ = ArchiveWriter.lock(shelf)) {
+        try (var _ = ArchiveWriter.lock(shelf, _ -> {})) {
             var _ = new ArchiveWriter(shelf, Vaults.FIRST, "hub", "id", ArchiveWriter.SEGMENT_BYTES);
         }
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import ringwatch.base.config.Lineage;
 import ringwatch.serve.shelf.FolderShelf;
 import ringwatch.serve.shelf.Shelf;
@@ -17,7 +18,12 @@ public final class Backups {
     public static Backup write(Snapshot snapshot, List<List<Part>> shards, Shelf shelf, Vault vault) throws Exception {
         var pages = shards.stream().map(List::iterator).toList();
         return Backup.take(
-                snapshot, Lineage.NONE, cursor -> pages.get(cursor.shard()).next(), shelf, vault);
+                snapshot,
+                Lineage.NONE,
+                cursor -> CompletableFuture.completedFuture(
+                        PackedPart.of(pages.get(cursor.shard()).next())),
+                shelf,
+                vault);
     }
 
     /** With the key that the test's cluster has kept for it. */
