@@ -30,3 +30,15 @@ need_chromium() {
   [[ -x /usr/bin/chromium && -x /usr/bin/chromedriver ]] ||
     install_or_exit "/usr/bin/chromium and /usr/bin/chromedriver" chromium chromium-driver
 }
+
+# The tests' S3 server. Debian has none.
+need_seaweedfs() {
+  local home=$HOME/.cache/ringwatch/seaweedfs
+  [[ -x $home/bin/weed ]] || command -v weed >/dev/null && return
+  if ! command -v micromamba >/dev/null; then
+    echo "ringwatch: this needs weed of SeaweedFS 4 on the PATH, or micromamba to install it from conda-forge" >&2
+    exit 1
+  fi
+  echo "ringwatch: installing seaweedfs into $home" >&2
+  micromamba create -qy -p "$home" -c conda-forge seaweedfs
+}
