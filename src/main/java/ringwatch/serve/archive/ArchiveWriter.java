@@ -36,6 +36,10 @@ public final class ArchiveWriter {
     private long length;
     private long afterIndex;
     private long begun;
+
+    /** It then begins a file, so that a later backup needs no block under the old key, which may be lost. */
+    private boolean hasNewKey;
+
     private boolean isCopy;
     private boolean isRemounted;
 
@@ -81,8 +85,13 @@ public final class ArchiveWriter {
         if (!vault.encrypts() || Objects.equals(vault.key(), found.vault().key())) {
             return false;
         }
+        if (last != null && shelf.canAppend()) {
+            // A block whose write failed may be whole, and the next file would repeat it.
+            shelf.append(segment, length, new byte[0]);
+        }
         long plainThrough = isEncrypted() || last == null ? found.label().plainThrough() : last.index();
         found = new Label(cluster(), id(), found.label().lastIndex(), plainThrough).writeTo(shelf, vault);
+        hasNewKey = true;
         return true;
     }
 
@@ -129,7 +138,7 @@ public final class ArchiveWriter {
         var block = last == null
                 ? new Block(startIndex, 0, entries, chunks)
                 : new Block(last.index(), Block.fingerprintOf(last), entries, chunks);
-        if (last == null || length >= segmentBytes) {
+        if (last == null || length >= segmentBytes || hasNewKey) {
             begin(Segment.nameAfter(block.afterIndex()));
         }
         var bytes = Segment.encode(block, segment, found.vault());
@@ -187,6 +196,7 @@ public final class ArchiveWriter {
         }
         segment = name;
         length = 0;
+        hasNewKey = false;
     }
 
     private void findEnd() throws IOException {

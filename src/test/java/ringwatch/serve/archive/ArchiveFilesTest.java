@@ -87,6 +87,21 @@ class ArchiveFilesTest {
     }
 
     @Test
+    void aBackupAfterANewKeyNeedsNoEarlierKeyAndAFailedWriteBeforeItLeavesNoTrace() throws IOException {
+        var second = Vaults.of(Vaults.SECOND_KEY);
+        var writer = fill(writerOn(shelf), 1, 1);
+        shelf.tears = length -> length;
+        assertThatThrownBy(() -> fill(writer, 2, 2)).hasMessageContaining("No space");
+        shelf.tears = null;
+
+        writer.encryptUnder(second);
+        fill(writer, 2, 3);
+
+        assertThat(indexesOn(shelf, second, 2)).isEqualTo(range(2, 3));
+        assertThat(indexesOn(shelf, Vaults.of(Vaults.FIRST_KEY, Vaults.SECOND_KEY), 1)).isEqualTo(range(1, 3));
+    }
+
+    @Test
     void anArchiverWithoutTheKeyChangesNothing() throws IOException {
         fill(writerOn(shelf), 1, 5);
         var before = shelf.copy();
