@@ -1,16 +1,13 @@
 package ringwatch.serve.backup;
 
-import ringwatch.base.wire.Zstandard;
-import java.nio.ByteBuffer;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
@@ -23,6 +20,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Digests;
+import ringwatch.base.wire.Zstandard;
 import ringwatch.serve.shelf.Shelf;
 import ringwatch.serve.shelf.Vault;
 

@@ -1,6 +1,5 @@
 package ringwatch.tools.cli;
 
-import ringwatch.client.RingwatchClient;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -12,6 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.client.CallFailed;
+import ringwatch.client.RingwatchClient;
 import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.serve.backup.Backup;
 import ringwatch.serve.backup.Horizon;

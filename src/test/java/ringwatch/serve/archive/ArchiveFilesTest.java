@@ -98,7 +98,8 @@ class ArchiveFilesTest {
         fill(writer, 2, 3);
 
         assertThat(indexesOn(shelf, second, 2)).isEqualTo(range(2, 3));
-        assertThat(indexesOn(shelf, Vaults.of(Vaults.FIRST_KEY, Vaults.SECOND_KEY), 1)).isEqualTo(range(1, 3));
+        assertThat(indexesOn(shelf, Vaults.of(Vaults.FIRST_KEY, Vaults.SECOND_KEY), 1))
+                .isEqualTo(range(1, 3));
     }
 
     @Test
