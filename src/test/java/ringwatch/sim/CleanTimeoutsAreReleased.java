@@ -72,6 +72,7 @@ final class CleanTimeoutsAreReleased implements Checker {
         var policy = witness.firstPolicy;
         var rulesAt = new TreeMap<>(Map.of(0L, policy.rules()));
         var spokenOf = new HashMap<Name, Long>();
+        var actedOn = new HashSet<Long>();
         var mules = new HashMap<Name, Long>();
         for (var saved : witness.saved) {
             if (saved.event() instanceof Event.RulesChanged) {
@@ -103,7 +104,7 @@ final class CleanTimeoutsAreReleased implements Checker {
                         "A late check releases nothing that the oracle stops",
                         saved);
                 require(
-                        spokenOf.getOrDefault(transfer.id(), 0L) < position,
+                        spokenOf.getOrDefault(transfer.id(), 0L) < position && !actedOn.contains(position),
                         "A late check releases once, and only what nobody has acted on",
                         saved);
                 require(
@@ -113,6 +114,11 @@ final class CleanTimeoutsAreReleased implements Checker {
             }
             if (saved.event() instanceof Event.Flagged(var account, var flag, boolean remove) && flag == Flag.MULE) {
                 mules.compute(account, (_, since) -> remove ? null : since == null ? (Long) saved.position() : since);
+            } else if (saved.event() instanceof Event.Acted(var action)
+                    && action.verb().resolvesTransfer()
+                    && action.transferPosition() > 0) {
+                // It may name a forgotten transfer, whose id another has since taken.
+                actedOn.add(action.transferPosition());
             } else if (!(saved.event() instanceof Event.Acted(var action) && action.verb() == Action.Verb.OPEN_CASE)) {
                 subjectOf(saved.event()).forEach(subject -> spokenOf.put(subject, saved.position()));
             }
