@@ -2,6 +2,7 @@ package ringwatch.tools.bench;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * Follows the feed of alerts during a run, on a thread of its own. An alert's delay runs from when its transfer was due
  * to be sent until it was read here, which is a little more than the promise counts. A transfer that was refused is not
- * saved yet, so its delay runs from the first attempt that may have saved it.
+ * saved yet, so its delay runs from the first attempt that may have saved it, or from when its position shows that it
+ * was saved at the earliest, if that is later.
  */
 final class AlertFollower {
     /** Each has a sample of its own, since strong alerts and those of plants would be lost among the accidents. */
@@ -43,6 +45,9 @@ final class AlertFollower {
 
     /** Of transfers that have no answer yet. The sender bounds those. */
     private final List<Sighting> early = new ArrayList<>();
+
+    /** Of transfers that were refused. They are timed at the end, when all positions are known. */
+    private final List<Sighting> ofRefused = new ArrayList<>();
 
     private long read;
     private volatile long readThrough = Long.MAX_VALUE;
@@ -72,12 +77,30 @@ final class AlertFollower {
             }
         }
         early.forEach(sighting -> delayMillis.recordValue(sighting.millis));
+        timeThoseOfRefused();
+    }
+
+    private void timeThoseOfRefused() {
+        long[] positions = ofRefused.stream()
+                .mapToLong(sighting -> answers.position(sighting.turn))
+                .sorted()
+                .distinct()
+                .toArray();
+        long[] notBefore = answers.notSavedBeforeMillis(positions);
+        for (var sighting : ofRefused) {
+            long byPosition = notBefore[Arrays.binarySearch(positions, answers.position(sighting.turn))];
+            long unsavedMillis =
+                    Math.max(answers.refusedMillis(sighting.turn), byPosition - answers.dueMillis(sighting.turn));
+            delayMillis.recordValue(Math.max(0, sighting.millis - unsavedMillis));
+        }
     }
 
     private boolean timesIfAnswered(Sighting sighting) {
         int refusedMillis = answers.refusedMillis(sighting.turn);
-        if (refusedMillis >= 0) {
-            delayMillis.recordValue(Math.max(0, sighting.millis - refusedMillis));
+        if (refusedMillis == 0) {
+            delayMillis.recordValue(sighting.millis);
+        } else if (refusedMillis > 0) {
+            ofRefused.add(sighting);
         }
         return refusedMillis >= 0;
     }

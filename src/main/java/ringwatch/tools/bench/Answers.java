@@ -1,5 +1,6 @@
 package ringwatch.tools.bench;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import ringwatch.base.model.Event;
@@ -47,6 +48,27 @@ final class Answers {
      */
     int refusedMillis(int turn) {
         return refused[turn] - 1;
+    }
+
+    /**
+     * For each of these rising positions, the millisecond of the run before which it cannot have been saved. The log saves in order, so
+     * that is when the last transfer at or below it was first sent in an attempt that may have saved it.
+     */
+    long[] notSavedBeforeMillis(long[] risingPositions) {
+        var millis = new long[risingPositions.length];
+        decided().forEach(turn -> {
+            int found = Arrays.binarySearch(risingPositions, positions[turn]);
+            int at = found < 0 ? -found - 1 : found;
+            if (at < millis.length) {
+                millis[at] = Math.max(millis[at], dueMillis(turn) + Math.max(0, refusedMillis(turn)));
+            }
+        });
+        Arrays.parallelPrefix(millis, Math::max);
+        return millis;
+    }
+
+    long dueMillis(int turn) {
+        return schedule.dueNanos(turn) / 1_000_000;
     }
 
     /** Says whether this was the first alert of its kind for the transfer. */

@@ -173,7 +173,8 @@ final class Sender {
         for (int i = 0; i < lines.size(); i++) {
             answers.onRow(firstTurn + i, lines.get(i).position, lines.get(i).reasons);
             answers.onEnded(
-                    firstTurn + i, reply.refusals() > 0 ? reply.unsavedNanos().get(i) / 1_000_000 : 0);
+                    firstTurn + i,
+                    reply.refusals() > 0 ? Math.max(1, reply.unsavedNanos().get(i) / 1_000_000) : 0);
         }
         onEnded();
     }
