@@ -50,7 +50,7 @@ final class Relay implements Follower.Listener {
                 parts.presence::canCheck,
                 () -> parts.clock.read(parts.front.nowNanos()).micros(),
                 parts.storage.queue::lagNanos,
-                parts.ingest::isRefusing);
+                parts.ingest::isBusy);
         pipeline = new Pipeline(parts, lateReleases);
     }
 

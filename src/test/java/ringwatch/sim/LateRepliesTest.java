@@ -53,9 +53,6 @@ class LateRepliesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "In a request of over 100 lines, a line's 130 ms begin only when it is let in",
-            failsWith = "time to answer")
     void soAreTheSameLinesInOneRequest() {
         assertThat(nanosToAnswer(1, 200)).as("time to answer").isLessThan(DEADLINE_NANOS);
     }

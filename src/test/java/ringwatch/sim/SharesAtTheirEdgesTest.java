@@ -4,16 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 
 /** Beside one bank's flood, the only other bank has a right to half of the capacity. */
 class SharesAtTheirEdgesTest {
     private static final Bottleneck BOTTLENECK = Bottleneck.WRITERS;
 
     @Test
-    @KnownBug(
-            value = "In an overload, a bank that is just within its share can be refused",
-            failsWith = "refusals within the share")
     void aBankNearItsShareIsNotRefused() {
         assertThat(refusedBesideAFlood(47, 1)).as("refusals within the share").isZero();
     }

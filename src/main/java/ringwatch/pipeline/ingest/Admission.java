@@ -1,8 +1,8 @@
 package ringwatch.pipeline.ingest;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Deadline;
@@ -14,7 +14,7 @@ import ringwatch.cluster.mesh.Mesh;
 import ringwatch.pipeline.check.SearchCosts;
 
 /**
- * The rule for overload. A {@link Limiter} keeps what is in flight in time, and the rest waits in the {@link WaitingRoom}. If that queue
+ * The rule for overload. A {@link ConcurrencyLimit} keeps what is in flight in time, and the rest waits in the {@link WaitingRoom}. If that queue
  * stands, the nodes {@linkplain Overload shed} what the senders have beyond their {@linkplain FairShares shares}.
  *
  * <p>Owned by the front loop. The threads that read requests shed most of them themselves, unparsed.
@@ -29,8 +29,10 @@ public final class Admission {
     /** So many refused in a period are a crowd. */
     private static final int CROWD = 50;
 
-    /** A sender that has had more than its share leaves the rest of the limit to the others. */
-    private static final double ROOM_WHEN_AHEAD = 0.8;
+    /** What does not fit a share leaves the rest of the limit to what does, and more if its sender has had more than its share. */
+    private static final double SPARE_ROOM = 0.85;
+
+    private static final double ROOM_WHEN_AHEAD = 0.7;
 
     private static final long REPORTS_FOR_NANOS = Nanos.seconds(1);
 
@@ -38,15 +40,18 @@ public final class Admission {
     private static final long LOG_EVERY_NANOS = Nanos.seconds(1);
 
     final Limiter limiter;
+    final InFlight inFlight;
     final Deadline deadline;
 
     private final int self;
     private final Broadcast broadcast;
     private final SearchCosts searches;
-    private final InFlight inFlight;
+    private final ClusterLoad cluster;
+    private final LatencyTarget target;
+    private final ConcurrencyLimit limit;
+    private final Overload overload;
+    private final Stalls stalls;
     private final FairShares shares = new FairShares();
-    private final ClusterLoad cluster = new ClusterLoad();
-    private final Overload overload = new Overload();
 
     /** Admitted and not answered, whether they wait or are in flight. */
     private final AtomicInteger underWay = new AtomicInteger();
@@ -56,7 +61,7 @@ public final class Admission {
     private final AtomicInteger turnedAway = new AtomicInteger();
 
     // As of the last period, for any thread.
-    private volatile int limit;
+    private volatile int room;
     private volatile long queueDelayNanos;
 
     private boolean hadCrowd;
@@ -70,8 +75,13 @@ public final class Admission {
         this.self = mesh.self();
         this.broadcast = broadcast;
         this.searches = searches;
-        inFlight = new InFlight(ledger, searches, deadline);
-        limiter = new Limiter(self, loop, inFlight, cluster, overload, deadline);
+        cluster = new ClusterLoad(self);
+        target = new LatencyTarget(cluster);
+        limit = new ConcurrencyLimit(cluster, target);
+        overload = new Overload(cluster, target);
+        stalls = new Stalls(cluster, loop.nowNanos());
+        inFlight = new InFlight(ledger, searches, deadline, limit);
+        limiter = new Limiter(limit, inFlight, cluster, overload, deadline);
         periodStartNanos = loop.nowNanos();
         reportsUntilNanos = periodStartNanos;
         loggedNanos = periodStartNanos;
@@ -98,7 +108,7 @@ public final class Admission {
         if (Integer.toUnsignedLong(HashCommon.murmurHash3(fingerprint)) < part * 0x1p32) {
             sender.distinct.addAndGet((int) Math.round(lines / part));
             return false;
-        } else if (!limiter.refuses() || hasSpareRoom(sender, lines) || shares.isWithin(sender)) {
+        } else if (!isShedding() || hasSpareRoom(sender, lines)) {
             return false;
         }
         sender.offered.addAndGet(lines);
@@ -118,7 +128,6 @@ public final class Admission {
             onShed(lines);
             return false;
         }
-        submission.isSpared = shares.isWithin(sender);
         submission.onWithdrawn = withdrawn -> count(sender, -withdrawn);
         onAdmitted(sender, lines);
         return true;
@@ -138,14 +147,7 @@ public final class Admission {
     /** From any thread: so many were refused because the node could take nothing. They will come back. */
     void onClosed(Sender sender, int transfers) {
         sender.offered.addAndGet(transfers);
-        sender.distinct.addAndGet(transfers);
         turnedAway.addAndGet(transfers);
-    }
-
-    void onClosedByStall() {
-        if (limiter.hadRoomToSpare()) {
-            overload.onClosedByStall();
-        }
     }
 
     /**
@@ -153,16 +155,21 @@ public final class Admission {
      * stall that the queue has sat out is too short to gather one, though at a high rate its refusals are as many.
      */
     void onOpened() {
-        if (hadCrowd && turnedAway.get() > 0 && cluster.isIdle() && !hasQueueToDrain()) {
+        if (hadCrowd && turnedAway.get() > 0 && !cluster.hasAnswers() && !hasQueueToDrain()) {
             overload.begin();
-            limiter.onCrowd();
-            limit = limiter.limit();
+            limit.endPeriod(inFlight.size(), true);
+            room = limit.size();
         }
     }
 
     /** From any thread. */
     boolean isShedding() {
         return overload.isShedding();
+    }
+
+    /** Whether the cluster is so full that an overdue request may yet be shed. */
+    boolean maySoonShed() {
+        return overload.isNear();
     }
 
     /** How many transfers have hard searches, on all nodes. */
@@ -172,66 +179,74 @@ public final class Admission {
 
     /** Whether a stall has left a queue that may drain without shedding. */
     boolean hasQueueToDrain() {
-        return cluster.hasOverdue() && limiter.hadRoomToSpare();
+        return overload.hasQueue();
     }
 
-    boolean isInLongStall() {
-        return overload.isInLongStall(cluster, limiter.isFlooded());
+    /** Whether transfers are shed or wait, here or inside the cluster. Work that is less urgent should then give way. */
+    boolean isBusy() {
+        return isShedding() || overload.hasQueue() || target.isQueued();
     }
 
-    boolean mayLetOverdueIn() {
-        return overload.mayDrain(underWay.get() - inFlight.size());
+    /** How many transfers wait at this node, but for the lines of large requests. */
+    int waiting() {
+        return underWay.get() - inFlight.size();
     }
 
-    /** Shares lag behind a flood, so a sender that seemed the largest when its request came may since have proved within its own. */
-    boolean spares(Submission submission) {
-        submission.isSpared |= shares.isWithin(submission.sender);
-        return submission.isSpared;
-    }
-
-    /** For the lines of a large request, which get what the others leave. */
-    boolean hasRoomForBulk(Submission submission) {
-        return inFlight.size() < limiter.limit()
-                || (shares.isWithin(submission.sender) && limiter.hasRoomWithinShare(submission));
-    }
-
-    void onAnswered(Ticket ticket, boolean timedOut) {
+    void onAnswered(Ticket ticket, boolean timedOut, long nowNanos) {
         count(ticket.submission.sender, -1);
-        limiter.onAnswered(ticket, timedOut);
+        inFlight.onAnswered(ticket, timedOut, nowNanos);
     }
 
-    void removeChecked(long nowNanos) {
-        inFlight.removeChecked(nowNanos);
-    }
-
-    /** From any thread. */
+    /** From any thread: how much longer answers take than their trips through the log. */
     long queueDelayNanos() {
         return queueDelayNanos;
     }
 
-    void tick(long nowNanos, Supplier<Load.Queued> queued, boolean hasBulk) {
-        removeChecked(nowNanos);
+    void tick(long nowNanos, WaitingRoom waitingRoom, boolean hasBulk) {
+        inFlight.removeChecked(nowNanos);
         long elapsedNanos = nowNanos - periodStartNanos;
         if (elapsedNanos < PERIOD_NANOS) {
             return;
         }
         periodStartNanos = nowNanos;
-        hadCrowd = turnedAway.getAndSet(0) > CROWD;
-        var answers = inFlight.takeAnswers();
-        report(answers, queued.get(), nowNanos);
-        shares.endPeriod(elapsedNanos);
-        limiter.endPeriod(answers, hasBulk, shares.isFlooded());
-        cluster.endPeriod(nowNanos);
-        limit = limiter.limit();
-        queueDelayNanos = limiter.queueDelayNanos();
+        int closedTo = turnedAway.getAndSet(0);
+        hadCrowd = closedTo > CROWD;
+        report(inFlight.takeAnswers(target.slowNanos()), waitingRoom.review(stalls), nowNanos);
+        boolean isStuck = cluster.isStalled() && inFlight.size() >= limit.size();
+        cluster.endPeriod(elapsedNanos, nowNanos, isStuck || (isShedding() && target.isKept()), hasBulk);
+        stalls.endPeriod(elapsedNanos, nowNanos, inFlight.size() >= limit.size());
+        shares.endPeriod(elapsedNanos, target.slack());
+        overload.endPeriod(closedTo > 0, stalls.excused() > 0, inFlight.requestSize());
+        waitingRoom.shed(nowNanos);
+        target.endPeriod(overload.isTight() || hasBulk, isShedding() && cluster.isFlooded());
+        limit.endPeriod(inFlight.size(), overload.isTight());
+        limiter.endPeriod(target.isKept());
+        room = limit.size();
+        queueDelayNanos = cluster.hasAnswers() ? Math.max(0, cluster.latencyNanos() - cluster.logNanos()) : 0;
         if (isShedding() && nowNanos - loggedNanos >= LOG_EVERY_NANOS) {
             loggedNanos = nowNanos;
-            LOG.info("Shedding {}: {}", limiter.isFlooded() ? "a flood" : "load", limiter.describe());
+            LOG.info("Shedding load: {}", describe());
         }
     }
 
+    private String describe() {
+        return String.format(
+                Locale.ROOT,
+                "%d in flight here, limit %d. The cluster decides %.0f a second in time, at best %.0f, in %.0f ms"
+                        + " (log %.0f, target %.0f), %.1f%% late, with %d waiting",
+                inFlight.size(),
+                limit.size(),
+                cluster.inTimeRate() * (double) Nanos.seconds(1),
+                cluster.bestIn(Nanos.seconds(1)),
+                cluster.latencyNanos() / 1e6,
+                cluster.logNanos() / 1e6,
+                target.nanos() / 1e6,
+                100 * cluster.lateShare(),
+                cluster.queued().all());
+    }
+
     private boolean hasSpareRoom(Sender sender, int lines) {
-        return underWay.get() + Math.min(lines, limit) / 2 < (sender.isAhead ? ROOM_WHEN_AHEAD : 1) * limit;
+        return underWay.get() + Math.min(lines, room) / 2 < (sender.isAhead ? ROOM_WHEN_AHEAD : SPARE_ROOM) * room;
     }
 
     private void count(Sender sender, int moreUnderWay) {
@@ -243,9 +258,9 @@ public final class Admission {
     private void report(Load.Answers answers, Load.Queued queued, long nowNanos) {
         searches.takeWork().forEach((sender, work) -> shares.sender(sender).searched += work);
         int hard = searches.hardTransfers();
-        var load = new Load(answers, queued, shed.getAndSet(0), hard, limiter.levels(), shares.takeDemands());
+        var load = new Load(answers, queued, shed.getAndSet(0), hard, target.levels(), shares.takeDemands());
         hear(self, load, nowNanos);
-        if (!load.demands().isEmpty() || queued.all() > 0 || answers.count() > 0 || hard > 0) {
+        if (!load.isIdle() || hard > 0) {
             reportsUntilNanos = nowNanos + REPORTS_FOR_NANOS;
         }
         if (reportsUntilNanos - nowNanos > 0) {

@@ -16,7 +16,7 @@ import ringwatch.cluster.mesh.HardChecks;
 record Backlogs(Map<String, String> causes) {
     static final Backlogs NONE = new Backlogs(Map.of());
 
-    private static final String HARD =
+    static final String HARD =
             "This sender's transfers need searches so large that it has used up its quota of unfinished ones";
     private static final String OVERDUE = "This sender's unfinished checks have backed up";
 

@@ -3,90 +3,134 @@ package ringwatch.pipeline.ingest;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.ToIntFunction;
+import java.util.function.ToDoubleFunction;
 import ringwatch.base.loop.Nanos;
 
 /**
- * Adds up the nodes' reports. All nodes steer by the same sums, since with figures of their own their limits would drift apart. Owned
- * by the front loop.
+ * Adds up the nodes' reports. All nodes steer by the same sums, since with figures of their own their limits would drift apart. Rates
+ * are in transfers a nanosecond. Owned by the front loop.
  */
 final class ClusterLoad {
+    /** Rates are means over about this time. */
+    static final long MEMORY_NANOS = Nanos.millis(400);
+
+    private static final long BEST_MEMORY_NANOS = Nanos.seconds(20);
     private static final long STALE_NANOS = Nanos.millis(200);
 
-    /** Of the answers, from one period to the next. */
-    private static final double KEPT = 0.25;
-
-    /** In a large cluster some node always has a few waiting. What is decided in this time is no queue of the cluster's. */
-    private static final long FEW_NANOS = Nanos.millis(2);
+    /** Of the answers' times, from one period with answers to the next. */
+    private static final double KEPT = 0.3;
 
     /** A decision takes so many trips through the log. */
     private static final int TRIPS = 3;
 
     /** A pause makes the trips of fewer periods long. */
-    private static final int LASTING_PERIODS = 4;
+    private static final int PAUSE_PERIODS = 4;
+
+    /** A wave is over in fewer periods. */
+    private static final int WAVE_PERIODS = 10;
+
+    /** A rate has lasted if it is at most this multiple of the one so many periods ago. */
+    private static final double MOST_RISE = 1.5;
+
+    /** Else the nodes that happen to be ahead would add up to more than the whole. */
+    private static final double BUT_FOR_CHANCE = 0.85;
 
     /** {@code offered} is a sum that fades. */
-    private record Heard(Load.Queued queued, double offered, boolean isBusy, int hard, long atNanos) {}
+    private record Heard(Load load, double offered, long atNanos) {}
 
+    private static final class Rate {
+        int count;
+        double latest;
+        double mean;
+
+        void endPeriod(long elapsedNanos) {
+            latest = count / (double) elapsedNanos;
+            mean = latest + (mean - latest) * Math.exp(-(double) elapsedNanos / MEMORY_NANOS);
+            count = 0;
+        }
+    }
+
+    private final int self;
     private final Map<Integer, Heard> nodes = new HashMap<>();
-    private final Throughput throughput = new Throughput(Nanos.seconds(20));
-    private final long[] tripNanos = new long[LASTING_PERIODS];
+    private final Rate offered = new Rate();
+    private final Rate distinct = new Rate();
+    private final Rate shed = new Rate();
+    private final Rate answered = new Rate();
+    private final Rate inTime = new Rate();
+    private final Rate ownAnswered = new Rate();
+    private double best;
+
+    /** The lesser of the last two periods' rates in time, since the answers of a pause come in a lump. */
+    private double recent;
+
+    private final double[] earlierInTime = new double[WAVE_PERIODS];
+    private int oldestRate;
+
+    /** Of the last periods with answers. */
+    private final long[] tripNanos = new long[PAUSE_PERIODS];
+
     private int oldestTrip;
+
+    // Sums that fade.
     private double answers;
     private double slow;
     private double late;
     private double sumNanos;
     private double savingNanos;
-    private double baseSumNanos;
-    private double targetSumNanos;
-    private boolean hasNews;
-    private int shed;
-    private int overdue;
+
+    ClusterLoad(int self) {
+        this.self = self;
+    }
 
     void hear(int node, Load load, long nowNanos) {
-        double offered = offeredTo(node) / 2
-                + load.demands().stream().mapToInt(Load.Demand::offered).sum();
-        nodes.put(node, new Heard(load.queued(), offered, !load.demands().isEmpty(), load.hard(), nowNanos));
-        overdue = sum(Load.Queued::overdue);
-        int count = load.answers().count();
-        hasNews |= count > 0;
-        answers += count;
+        int offeredThere =
+                load.demands().stream().mapToInt(Load.Demand::offered).sum();
+        nodes.put(node, new Heard(load, offeredTo(node) / 2 + offeredThere, nowNanos));
+        offered.count += offeredThere;
+        distinct.count +=
+                load.demands().stream().mapToInt(Load.Demand::distinct).sum();
+        shed.count += load.shed();
+        ownAnswered.count += node == self ? load.answers().count() : 0;
+        answered.count += load.answers().count();
+        inTime.count += load.answers().count() - load.answers().late();
+        answers += load.answers().count();
         slow += load.answers().slow();
         late += load.answers().late();
         sumNanos += (double) load.answers().sumNanos();
         savingNanos += (double) load.answers().savingNanos();
-        baseSumNanos += count * (double) load.levels().baseNanos();
-        targetSumNanos += count * (double) load.levels().targetNanos();
-        shed += load.shed();
     }
 
-    /** After the sums have been used. */
-    void endPeriod(long nowNanos) {
+    /**
+     * @param keepsBest a lower rate says nothing of the capacity now, since a stall or the limit itself is its cause
+     * @param hasBulk the lines of large requests wait at this node
+     */
+    void endPeriod(long elapsedNanos, long nowNanos, boolean keepsBest, boolean hasBulk) {
         nodes.values().removeIf(heard -> nowNanos - heard.atNanos > STALE_NANOS);
-        throughput.endPeriod((1 - KEPT) * (answers - late));
-        if (hasNews) {
-            tripNanos[oldestTrip] = (long) (savingNanos / answers);
-            oldestTrip = (oldestTrip + 1) % LASTING_PERIODS;
+        double before = inTime.latest;
+        for (var rate : new Rate[] {offered, distinct, shed, answered, inTime, ownAnswered}) {
+            rate.endPeriod(elapsedNanos);
         }
-        answers *= KEPT;
-        slow *= KEPT;
-        late *= KEPT;
-        sumNanos *= KEPT;
-        savingNanos *= KEPT;
-        baseSumNanos *= KEPT;
-        targetSumNanos *= KEPT;
-        shed = 0;
-        hasNews = false;
+        recent = queued().all() == 0 && !hasBulk
+                ? 0
+                : Math.min(inTime.latest, before == 0 && best == 0 ? inTime.latest : before);
+        best *= keepsBest ? 1 : Math.exp(-(double) elapsedNanos / BEST_MEMORY_NANOS);
+        best = Math.max(best, Math.min(inTime.mean, MOST_RISE * Math.min(inTime.latest, earlierInTime[oldestRate])));
+        earlierInTime[oldestRate] = inTime.latest;
+        oldestRate = (oldestRate + 1) % WAVE_PERIODS;
+        if (hasAnswers()) {
+            tripNanos[oldestTrip] = (long) (savingNanos / answers);
+            oldestTrip = (oldestTrip + 1) % PAUSE_PERIODS;
+            answers *= KEPT;
+            slow *= KEPT;
+            late *= KEPT;
+            sumNanos *= KEPT;
+            savingNanos *= KEPT;
+        }
     }
 
-    /** Whether hardly anything is being decided in time. */
-    boolean isIdle() {
-        return answers - late < 1;
-    }
-
-    /** Without any in this period, the next three say nothing. */
+    /** Without any in the last period, the next four say how it was before. */
     boolean hasAnswers() {
-        return hasNews;
+        return answered.latest > 0;
     }
 
     long latencyNanos() {
@@ -95,16 +139,7 @@ final class ClusterLoad {
 
     /** How long the log alone makes a decision take, pauses apart. */
     long logNanos() {
-        return TRIPS * Arrays.stream(tripNanos).min().orElseThrow();
-    }
-
-    /** In a period. */
-    double offered() {
-        return nodes.values().stream().mapToDouble(Heard::offered).sum() / 2;
-    }
-
-    double partOfferedTo(int node) {
-        return offeredTo(node) / (1 + 2 * offered());
+        return TRIPS * Arrays.stream(tripNanos).filter(nanos -> nanos > 0).min().orElse(0);
     }
 
     double slowShare() {
@@ -115,47 +150,74 @@ final class ClusterLoad {
         return late / answers;
     }
 
-    double latePerPeriod() {
-        return (1 - KEPT) * late;
+    double inTimeRate() {
+        return inTime.mean;
     }
 
-    /** The nodes' mean, by their answers. */
-    LatencyTarget.Levels levels() {
-        return new LatencyTarget.Levels((long) (baseSumNanos / answers), (long) (targetSumNanos / answers));
+    /** How many the highest lasting rate of the last seconds decides in time, in so long. */
+    double bestIn(long nanos) {
+        return best * (double) nanos;
     }
 
-    /** In this period, for each answer. */
-    double shedPerAnswer() {
-        return shed / Math.max(1, answers);
+    /** The same at the rate of this moment, which may be only a wave's. It is 0 unless transfers wait for room. */
+    double recentIn(long nanos) {
+        return recent * (double) nanos;
     }
 
-    Throughput throughput() {
-        return throughput;
+    /** How many it can answer in so long: by its best rate, its present one, or that of any cluster. */
+    double atMostIn(long nanos) {
+        return Math.max(FairShares.LEAST_RATE, Math.max(best, answered.mean)) * (double) nanos;
     }
 
-    /** How many nodes are being sent transfers, and at least one. */
-    int busyNodes() {
-        return (int) Math.max(1, nodes.values().stream().filter(Heard::isBusy).count());
+    /** Whether answers, late ones too, come at over this share of the best rate. */
+    boolean runsAt(double share) {
+        return answered.mean > share * Math.max(FairShares.LEAST_RATE, best);
+    }
+
+    /** Whether the last period had under a third of the answers that the cluster can give. */
+    boolean isStalled() {
+        return 3 * answered.latest < best;
+    }
+
+    /** Whether the senders want twice what the cluster has been seen to decide. The resends after a stall make no flood. */
+    boolean isFlooded() {
+        return distinct.mean > 2 * atMostIn(1);
+    }
+
+    /** Whether all that they send, resends too, is under this share of the best rate. */
+    boolean isOfferedUnder(double share) {
+        return offered.mean < share * best;
+    }
+
+    /** Whether over this share of that is being shed, and was in the last period. */
+    boolean shedsOver(double share) {
+        return shed.mean > share * offered.mean && shed.latest > share * offered.latest;
+    }
+
+    /** One node's part of the cluster, among those that have transfers. */
+    double equalPart() {
+        return 1 / Math.max(1, sum(heard -> heard.load.isIdle() ? 0 : 1));
+    }
+
+    /** The same, or this node's part of what is sent if that is more. */
+    double partOffered() {
+        return Math.max(equalPart(), offeredTo(self) / (1 + sum(Heard::offered)));
+    }
+
+    /** The same, or its part of what is answered. */
+    double partAnswered() {
+        return Math.max(equalPart(), answered.mean > 0 ? BUT_FOR_CHANCE * ownAnswered.mean / answered.mean : 0);
     }
 
     int hard() {
-        return nodes.values().stream().mapToInt(Heard::hard).sum();
+        return (int) sum(heard -> heard.load.hard());
     }
 
-    boolean hasQueue() {
-        return sum(Load.Queued::all) > throughput.in(FEW_NANOS);
-    }
-
-    boolean hasOverdue() {
-        return overdue > throughput.in(FEW_NANOS);
-    }
-
-    int overdue() {
-        return overdue;
-    }
-
-    int overdueRequests() {
-        return sum(Load.Queued::overdueRequests);
+    Load.Queued queued() {
+        return new Load.Queued(
+                (int) sum(heard -> heard.load.queued().all()),
+                (int) sum(heard -> heard.load.queued().overdue()),
+                (int) sum(heard -> heard.load.queued().overdueRequests()));
     }
 
     private double offeredTo(int node) {
@@ -163,11 +225,7 @@ final class ClusterLoad {
         return heard == null ? 0 : heard.offered;
     }
 
-    private int sum(ToIntFunction<Load.Queued> part) {
-        int sum = 0;
-        for (var heard : nodes.values()) {
-            sum += part.applyAsInt(heard.queued);
-        }
-        return sum;
+    private double sum(ToDoubleFunction<Heard> part) {
+        return nodes.values().stream().mapToDouble(part).sum();
     }
 }

@@ -1,80 +1,93 @@
 package ringwatch.pipeline.ingest;
 
-import ringwatch.base.loop.Nanos;
-
 /**
- * A bound on the transfers in flight, steered by their latency as in TCP Vegas. A bound on the rate would not yield when the machines
- * slow down. Owned by the front loop.
+ * How many transfers this node may have in flight: its part of what the cluster decides, at its best rate, in the time of the {@link
+ * LatencyTarget}. By Little's law answers then take that time if the cluster is full. If they take less, the rate rises, and the limit
+ * with it. A stall or a dip does not cut it, so the cluster runs at full speed again the moment that it can. Owned by the front loop.
  */
 final class ConcurrencyLimit {
-    /** A step shows in the latency only after three periods or so. With less damping than that, the size would swing. */
-    private static final long DAMPING_NANOS = Nanos.millis(250);
+    /** So many are taken to be harmless before any answer shows it. */
+    private static final int FIRST = 50;
 
-    /** While answers are quick it grows to this multiple of what is used, so that bursts and short pauses do not meet it. */
+    /** A rate that has not lasted adds room for so many at most. */
+    private static final int MOST_UNPROVEN = Intake.MAX_UNPACED;
+
+    /** While answers are quick, the trial grows to this multiple of what is used. */
     private static final double HEADROOM = 2;
 
-    /** When answers are slow, what is not used goes sooner. */
-    private static final double UNUSED_CUT = 0.8;
+    /** Slow answers may be only those of a pause, and the transfers behind it need room. After so many periods they are a queue's. */
+    private static final int PAUSE_PERIODS = 4;
 
-    /** Otherwise it halves in half a minute, since it says less and less about the cluster. */
-    private static final double UNUSED_DECAY = 0.999;
+    private final ClusterLoad cluster;
+    private final LatencyTarget target;
+    private int size;
+    private int sizeForBulk;
 
-    private final int trusted;
-    private double size;
+    /** A burst or a new load cannot wait for the reports to show a rate. So the node tries more by itself, as in TCP's slow start. */
+    private double trial = FIRST;
+
+    /** Lines that wait for their look-ups are in flight for so many times longer, and load the cluster no more. */
+    private double stretch = 1;
+
+    private boolean isTight;
     private int mostUsed;
-    private double cap = Double.MAX_VALUE;
+    private int queuedPeriods;
 
-    /** So many are taken to be harmless before any answer shows it. */
-    ConcurrencyLimit(int trusted) {
-        this.trusted = trusted;
-        this.size = trusted;
+    ConcurrencyLimit(ClusterLoad cluster, LatencyTarget target) {
+        this.cluster = cluster;
+        this.target = target;
     }
 
     int size() {
-        return (int) size;
+        return Math.max(size, (int) trial);
     }
 
-    void resize(double newSize) {
-        size = newSize;
+    /** For lines that lose nothing by waiting, and so should make no queue. They begin with as many as one request can bring at once. */
+    int sizeForBulk() {
+        return (int) (stretch * Math.max(sizeForBulk, Math.max(trial, Math.min(HEADROOM * trial, Intake.MAX_UNPACED))));
     }
 
     void onUsed(int inFlight) {
         mostUsed = Math.max(mostUsed, inFlight);
     }
 
-    /** Slow start: an answer came so soon with so many in flight. If that leaves room for more, the size doubles with each round trip. */
-    void onQuickAnswer(int inFlight, long latencyNanos, long targetNanos) {
-        size += size < Math.min(cap, safeSize(inFlight, latencyNanos, targetNanos)) ? 1 : 0;
-    }
-
-    /**
-     * Once a period in which there were answers. The half transfer that it gains beside the factor evens out the limits of nodes that
-     * share a queue.
-     */
-    void steer(long latencyNanos, long targetNanos, double lateShare) {
-        double factor = (double) (DAMPING_NANOS + targetNanos) / (double) (DAMPING_NANOS + latencyNanos);
-        if (factor < 1) {
-            size = Math.min(size * factor * (1 - lateShare / 4) + 0.5, Math.max(mostUsed + 1, UNUSED_CUT * size));
-        } else if (size < Math.max(trusted, safeSize(mostUsed, latencyNanos, targetNanos) + 1)) {
-            size = size * factor + 0.5;
+    /** An answer came so soon with so many in flight. If that leaves room for more, the trial doubles with each round trip. */
+    void onAnswer(int inFlight, long latencyNanos, long lookUpNanos) {
+        double own = Math.min(HEADROOM, 1 + (double) lookUpNanos / (double) (latencyNanos + 1));
+        stretch += (own - stretch) / FIRST;
+        long slowestNanos = Math.max(latencyNanos, cluster.latencyNanos());
+        if (!isTight && slowestNanos < target.quickNanos()) {
+            // At worst the latency grows in proportion.
+            double safe =
+                    inFlight / own * Math.min(HEADROOM, (double) target.openNanos() / (double) (slowestNanos + 1));
+            trial = size() < safe ? size() + 1 : trial;
         }
     }
 
-    /**
-     * @param floor a backlog keeps answers slow however small the limit is, so it is cut no further than this
-     * @param mostUnused what one wave has shown does not stay open for the next
-     * @param most for the next period, unless the floor is higher
-     */
-    void endPeriod(int inFlight, double floor, double mostUnused, double most) {
-        double kept = Math.min(
-                Math.max(Math.min(size, trusted), size * UNUSED_DECAY), Math.max(mostUnused, HEADROOM * mostUsed));
-        cap = most;
-        size = Math.max(floor, Math.min(cap, kept));
+    /** @param isTight the cluster is full, so there is nothing to try, and no room for a pause */
+    void endPeriod(int inFlight, boolean isTight) {
+        this.isTight = isTight;
+        queuedPeriods = target.isQueued() ? queuedPeriods + 1 : 0;
+        boolean isIdle = inFlight == 0 && !cluster.hasAnswers();
+        if (isTight) {
+            trial = 0;
+        } else if (isIdle || cluster.latencyNanos() < target.quickNanos()) {
+            // What one wave has shown does not stay open for the next.
+            trial = Math.max(isIdle ? FIRST : Math.min(FIRST, trial + 2), Math.min(trial, HEADROOM * mostUsed));
+        } else if (target.isQueued() && (cluster.runsAt(Overload.FULL_SPEED) || queuedPeriods > PAUSE_PERIODS)) {
+            trial = Math.min(trial, mostUsed) * target.quickNanos() / cluster.latencyNanos();
+        }
+        size = inTime(isTight ? target.nanos() : target.openNanos());
+        sizeForBulk = inTime(target.nanos());
         mostUsed = inFlight;
     }
 
-    /** At worst the latency grows in proportion. */
-    private static double safeSize(int inFlight, long latencyNanos, long targetNanos) {
-        return inFlight * Math.min(HEADROOM, (double) targetNanos / (double) (latencyNanos + 1));
+    /** However slow the answers are, it allows the rate that any cluster can carry. */
+    private int inTime(long nanos) {
+        double least = cluster.equalPart() * FairShares.LEAST_RATE * (double) Math.max(nanos, cluster.latencyNanos());
+        double part = isTight ? cluster.partAnswered() : cluster.partOffered();
+        double proven = part * cluster.bestIn(nanos);
+        double able = Math.clamp(part * cluster.recentIn(nanos), proven, proven + MOST_UNPROVEN);
+        return (int) (1 + Math.max(least, able));
     }
 }

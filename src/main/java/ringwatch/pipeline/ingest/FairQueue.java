@@ -2,10 +2,10 @@ package ringwatch.pipeline.ingest;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -70,23 +70,21 @@ final class FairQueue {
         });
     }
 
-    void forEach(Consumer<Submission> action) {
-        lanes.values().forEach(lane -> lane.requests.forEach(action));
+    List<Submission> all() {
+        return lanes.values().stream().flatMap(lane -> lane.requests.stream()).toList();
     }
 
     /** Refuses what waits of each request for which there is a cause. */
     void refuse(Function<Submission, @Nullable String> causeOf) {
-        forEach(submission -> Optional.ofNullable(causeOf.apply(submission)).ifPresent(submission::refuseRest));
-        removeHeads(submission -> submission.waiting() == 0);
+        all().forEach(submission ->
+                Optional.ofNullable(causeOf.apply(submission)).ifPresent(submission::refuseRest));
+        lanes.values().forEach(lane -> lane.requests.removeIf(submission -> submission.waiting() == 0));
+        lanes.values().removeIf(lane -> lane.requests.isEmpty());
     }
 
     /** How many lines each sender has waiting. */
     LongStream lines() {
         return lanes.values().stream().mapToLong(FairQueue::lines);
-    }
-
-    int requests() {
-        return lanes.values().stream().mapToInt(lane -> lane.requests.size()).sum();
     }
 
     long linesOf(Sender sender) {

@@ -111,10 +111,6 @@ public final class Headroom {
         return refusal != null;
     }
 
-    boolean isClosedByStall() {
-        return BEHIND.equals(refusal);
-    }
-
     /** From any thread. */
     boolean isRefusing() {
         return refusal != null || !backlogs.causes().isEmpty();
@@ -123,6 +119,12 @@ public final class Headroom {
     @Nullable
     String backlogOf(Submission submission) {
         return backlogs.cause(submission.sender.name, submission.transfers);
+    }
+
+    /** The same, only if the cause is its sender's hard searches. A stall's backlog is no reason to refuse what has sat it out. */
+    @Nullable
+    String quotaOf(Submission submission) {
+        return Backlogs.HARD.equals(backlogOf(submission)) ? Backlogs.HARD : null;
     }
 
     /**
@@ -207,7 +209,7 @@ public final class Headroom {
         }
         boolean isBehind = ledger.announcedThrough() < savedBefore(nowNanos, Overload.STALL_NANOS);
         behindNanos = isBehind ? nowNanos : behindNanos;
-        boolean isClearing = isClosedByStall() && hasQueueToDrain && nowNanos - behindNanos < CLEARING_NANOS;
+        boolean isClearing = BEHIND.equals(refusal) && hasQueueToDrain && nowNanos - behindNanos < CLEARING_NANOS;
         return fullness.orElse(isBehind || isClearing ? BEHIND : null);
     }
 

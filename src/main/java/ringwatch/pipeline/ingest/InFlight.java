@@ -5,7 +5,6 @@ import java.util.List;
 import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
-import ringwatch.cluster.ledger.RecentPast;
 import ringwatch.pipeline.check.SearchCosts;
 import ringwatch.pipeline.check.Timeline;
 
@@ -15,113 +14,88 @@ import ringwatch.pipeline.check.Timeline;
  */
 final class InFlight {
     /** The promise at the client. Slower answers count as this slow. */
-    private static final long DEADLINE_NANOS = Nanos.millis(150);
+    private static final long DEADLINE_NANOS = Deadline.SHORTEST.toNanos();
 
     /** A check that takes longer is a hard one on another node, or stuck. {@link Backlogs} guards against many of those. */
     private static final long LONGEST_NANOS = Nanos.seconds(2);
 
-    /** One that has been in flight for longer is hardly going to be in time. */
-    private static final long YOUNG_NANOS = Nanos.millis(100);
-
-    /** After this a late check needs the room, since its alerts are due. */
-    private static final long GIVES_WAY_NANOS = Nanos.millis(1800);
-
     private final Ledger ledger;
     private final SearchCosts searches;
     private final Deadline deadline;
+    private final ConcurrencyLimit limit;
 
     /** Answered, and still being checked. The concurrency limit bounds them. */
     private final List<Ticket> unchecked = new ArrayList<>();
 
-    private final RecentPast pastAdded = new RecentPast(YOUNG_NANOS);
     private int size;
-    private int costly;
-    private int overdue;
-    private int timedOut;
-    private long added;
+    private int timely;
+    private double requestSize = 1;
+
+    // Since the last report.
+    private long slowNanos = Timeline.BUDGET_NANOS;
     private int answers;
     private int slow;
     private int late;
     private long sumNanos;
     private long savingNanos;
 
-    InFlight(Ledger ledger, SearchCosts searches, Deadline deadline) {
-        this.deadline = deadline;
+    InFlight(Ledger ledger, SearchCosts searches, Deadline deadline, ConcurrencyLimit limit) {
         this.ledger = ledger;
         this.searches = searches;
+        this.deadline = deadline;
+        this.limit = limit;
     }
 
-    /** Timed-out checks of a costly sender count only against that sender. */
     int size() {
-        return size - costly;
+        return size;
     }
 
-    /** So many of those can no longer be in time, and give way to the others. */
-    int givingWay() {
-        return overdue + timedOut;
+    /** So many of those may still be in time. The checks of the others give way to theirs. */
+    int timely() {
+        return timely;
     }
 
-    int unchecked() {
-        return unchecked.size();
+    /** Of the request that a transfer has lately come in. The lines of a large one go in a few at a time. */
+    double requestSize() {
+        return requestSize;
     }
 
-    /** At most so many are young enough to be in time. */
-    int young(long nowNanos) {
-        return (int) Math.min(size(), added - pastAdded.at(nowNanos - YOUNG_NANOS));
+    void add(Submission submission, int lines) {
+        int together = submission.isPaced() ? 1 : submission.transfers.size();
+        requestSize += (together - requestSize) * lines / (lines + requestSize);
+        size += lines;
+        timely += submission.isOverdue ? 0 : lines;
+        submission.sender.inFlight += lines;
+        submission.sender.given += lines;
+        limit.onUsed(size);
     }
 
-    void add(int transfers, boolean areOverdue, long nowNanos) {
-        overdue += areOverdue ? transfers : 0;
-        size += transfers;
-        added += transfers;
-        pastAdded.note(nowNanos, added);
-    }
-
-    void onAnswered(Ticket ticket, boolean timedOut, long slowNanos, long nowNanos) {
-        boolean isLate =
-                nowNanos - ticket.arrivedNanos > deadline.stretch(timedOut ? Timeline.BUDGET_NANOS : DEADLINE_NANOS);
-        if (!ticket.wasOverdue && !(isLate && searches.isHard(ticket.position))) {
-            time(ticket, nowNanos);
-            slow += nowNanos - ticket.arrivedNanos > slowNanos ? 1 : 0;
-            late += isLate ? 1 : 0;
-        }
-        if (!timedOut || !isRunning(ticket, nowNanos)) {
-            remove(ticket, nowNanos);
-        } else {
+    void onAnswered(Ticket ticket, boolean timedOut, long nowNanos) {
+        timely -= ticket.wasOverdue ? 0 : 1;
+        if (timedOut && isRunning(ticket, nowNanos)) {
             unchecked.add(ticket);
+        } else {
+            remove(ticket, timedOut, nowNanos);
         }
     }
 
     void removeChecked(long nowNanos) {
-        costly = 0;
-        timedOut = 0;
         unchecked.removeIf(ticket -> {
             boolean isDone = !isRunning(ticket, nowNanos);
             if (isDone) {
-                remove(ticket, nowNanos);
-            } else if (ticket.submission.sender.isCostly()) {
-                costly++;
-            } else if (!ticket.wasOverdue && givesWay(ticket, nowNanos)) {
-                timedOut++;
+                remove(ticket, true, nowNanos);
             }
             return isDone;
         });
     }
 
-    /** Since the last call. */
-    Load.Answers takeAnswers() {
+    /** Since the last call. Until the next, those that take longer than the given time are slow. */
+    Load.Answers takeAnswers(long slowFromNanos) {
         var taken = new Load.Answers(answers, slow, late, sumNanos, savingNanos);
-        answers = 0;
-        slow = 0;
-        late = 0;
-        sumNanos = 0;
-        savingNanos = 0;
+        slowNanos = slowFromNanos;
+        answers = slow = late = 0;
+        sumNanos = savingNanos = 0;
         return taken;
-    }
-
-    /** Writers keep the log's order, so only one that is written does. */
-    private boolean givesWay(Ticket ticket, long nowNanos) {
-        return ticket.position <= ledger.announcedThrough() && nowNanos - ticket.letInNanos < GIVES_WAY_NANOS;
     }
 
     private boolean isRunning(Ticket ticket, long nowNanos) {
@@ -130,19 +104,21 @@ final class InFlight {
                 && nowNanos - ticket.letInNanos < LONGEST_NANOS;
     }
 
-    /** One that was overdue is answered before its check begins, so it is timed only now. That it is late says nothing of the cluster. */
-    private void remove(Ticket ticket, long nowNanos) {
+    private void remove(Ticket ticket, boolean timedOut, long nowNanos) {
         size--;
-        overdue -= ticket.wasOverdue ? 1 : 0;
         ticket.submission.sender.inFlight--;
-        if (ticket.wasOverdue && !searches.isHard(ticket.position)) {
-            time(ticket, nowNanos);
+        if (timedOut && searches.isHard(ticket.position)) {
+            return;
         }
-    }
-
-    private void time(Ticket ticket, long nowNanos) {
+        long tookNanos = nowNanos - ticket.letInNanos - ticket.untimedNanos;
         answers++;
-        sumNanos += Math.min(nowNanos - ticket.letInNanos - ticket.untimedNanos, DEADLINE_NANOS);
+        sumNanos += Math.min(tookNanos, DEADLINE_NANOS);
         savingNanos += Math.clamp(ticket.savingNanos - ticket.untimedNanos, 0, DEADLINE_NANOS);
+        if (!ticket.wasOverdue) {
+            long dueNanos = deadline.stretch(timedOut ? Timeline.BUDGET_NANOS : DEADLINE_NANOS);
+            slow += tookNanos > slowNanos ? 1 : 0;
+            late += nowNanos - ticket.arrivedNanos > dueNanos ? 1 : 0;
+        }
+        limit.onAnswer(ticket.company, tookNanos, ticket.untimedNanos);
     }
 }

@@ -157,6 +157,11 @@ public final class Ingest implements Intake {
         return headroom.isRefusing() || admission.isShedding();
     }
 
+    /** Whether transfers are refused or wait, so that less urgent work should give way. */
+    public boolean isBusy() {
+        return headroom.isRefusing() || admission.isBusy();
+    }
+
     /** From any thread. */
     public long queueDelayNanos() {
         return admission.queueDelayNanos();
@@ -182,12 +187,10 @@ public final class Ingest implements Intake {
         headroom.tick(now, admission::hardTransfers, admission.hasQueueToDrain());
         if (wasClosed && !headroom.isClosed()) {
             admission.onOpened();
-        } else if (headroom.isClosedByStall()) {
-            admission.onClosedByStall();
         }
-        admission.tick(now, waitingRoom::queued, !pacer.isEmpty());
-        if (admission.isInLongStall()) {
-            waitingRoom.spareOverdue();
+        admission.tick(now, waitingRoom, !pacer.isEmpty());
+        if (admission.hardTransfers() > 0 && headroom.isRefusing()) {
+            waitingRoom.refuse(headroom::quotaOf);
         }
         pacer.tick(now, headroom::backlogOf);
         wakeIfAnyWait();
@@ -198,7 +201,7 @@ public final class Ingest implements Intake {
     }
 
     private void wakeIfAnyWait() {
-        if (pacer.canLetIn() || !waitingRoom.isEmpty()) {
+        if (!pacer.isEmpty() || !waitingRoom.isEmpty()) {
             outbox.wake();
         }
     }
@@ -207,7 +210,7 @@ public final class Ingest implements Intake {
         long now = loop.nowNanos();
         var refusal = headroom.refusal();
         heedRevocations(now);
-        admission.removeChecked(now);
+        admission.inFlight.removeChecked(now);
         for (var submission = arrived.poll(); submission != null; submission = arrived.poll()) {
             if (refusal.isPresent()) {
                 submission.refuseRest(refusal.get());
@@ -246,7 +249,7 @@ public final class Ingest implements Intake {
     private void letIn(Submission submission, int lines, long now) {
         for (int i = 0; i < lines; i++) {
             var ticket = submission.letInNext(now);
-            ticket.company = admission.limiter.inFlight();
+            ticket.company = ticket.wasOverdue ? 0 : admission.inFlight.timely();
             if (!identification.holds(ticket)) {
                 add(ticket);
             }
@@ -336,7 +339,7 @@ public final class Ingest implements Intake {
 
     private void onAnswered(Ticket ticket, Outcome outcome) {
         boolean inTime = outcome instanceof Outcome.Decided(Row row) && !row.timedOut();
-        admission.onAnswered(ticket, !inTime);
+        admission.onAnswered(ticket, !inTime, loop.nowNanos());
         if (ticket.submission.isPaced()) {
             pacer.onAnswered();
         }

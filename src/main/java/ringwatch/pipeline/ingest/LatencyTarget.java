@@ -4,151 +4,184 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.pipeline.check.Timeline;
 
 /**
- * The mean latency that concurrency limits are steered to. It lies somewhat above the <i>base</i>, which is the latency of a load that
- * the cluster carries well. So slow machines are not taken for an overload. Above that it falls while answers are slow or late, since
- * clusters differ in how far their slowest answers lie from the mean. Owned by the front loop.
+ * The mean latency that the limit is made for. The log's own time is measured, so a slow log is not taken for an overload, and each
+ * level here is a part of the way from that time to the deadline. While load is held back the target falls for as long as answers are
+ * late, since clusters differ in how far their slowest answers lie from the mean. Owned by the front loop.
  */
 final class LatencyTarget {
-    /** The nodes take each other's mean, so that one that has just started soon has the same. */
+    /** The usual latency and the target, as reported. Nodes of 0.3.0 steer by the mean of all nodes'. */
     record Levels(long baseNanos, long targetNanos) {}
 
-    /** The shares of answers that may be slow, and late. Noisy hosts make some late at any load. */
-    private record Tolerance(double slow, double late) {
-        /** Positive while they are kept. */
-        double margin(ClusterLoad load, boolean heedsSlow) {
-            return Math.min(heedsSlow ? 1 - load.slowShare() / slow : 1, 1 - load.lateShare() / late);
-        }
+    // The levels.
+    private static final double LOWEST = 0.1;
+    private static final double QUICK = 0.18;
+    private static final double QUEUED = 0.24;
+    private static final double RESTING = 0.33;
+    private static final double SLOW = 0.6;
+
+    /** A log that takes longer leaves the checks no time, and the load may well be the cause. */
+    private static final long LONGEST_LOG_NANOS = Nanos.millis(85);
+
+    private static final long LONGEST_LOG_IN_FLOOD_NANOS = Nanos.millis(55);
+
+    /** However slow the log is, an answer is slow from the first time on, and has met no queue within the second of the log's. */
+    private static final long SLOWEST_NANOS = Nanos.millis(100);
+
+    private static final long LEAST_QUEUE_NANOS = Nanos.millis(20);
+
+    /** Long searches and busy hosts make answers slow with no queue. A queue then shows as this multiple of their usual time. */
+    private static final double OF_USUAL = 1.35;
+
+    /** What is usual is the mean of about so many periods with no queue. */
+    private static final int USUAL_PERIODS = 200;
+
+    /** Where a round trip is long, a pause must not cost the transfers behind it another. They get room for at most so long a one. */
+    private static final long PAUSE_NANOS = Nanos.millis(25);
+
+    /** The target moves by this share in a period, and by up to so many times that if it is far off. */
+    private static final double STEP = 0.01;
+
+    private static final int MOST_STEPS = 8;
+
+    /** The first answers after the limit has tightened are of what went in before. */
+    private static final int SETTLING_PERIODS = 5;
+
+    /** The shares of answers that may be late, and slow. */
+    private static final double MOST_LATE = 0.003;
+
+    private static final double MOST_SLOW = 0.02;
+
+    /** Fewer timeouts are worth no more than the rest of the best rate. */
+    private static final double LEAST_KEPT = 0.85;
+
+    /** Nor are they worth the room for the usual load and some resends, without which an overload would never end. */
+    private static final double OVER_USUAL = 1.15;
+
+    /** Hosts can be slow at any load, as while code is compiled again. So the target is cut further only if more than this share is late. */
+    private static final double LEAST_SHARE = 0.5;
+
+    private static final double MOST_SLACK = 1.4;
+
+    private final ClusterLoad cluster;
+
+    /** The target's share of the resting level. */
+    private double share = 1;
+
+    private boolean isFlooded;
+    private int heldPeriods;
+    private double meanNanos;
+    private int usualPeriods;
+    private double usualBeyondLogNanos;
+    private double usualLateShare;
+    private double usualRate;
+
+    LatencyTarget(ClusterLoad cluster) {
+        this.cluster = cluster;
     }
 
-    /** While load is being held back, and before that. */
-    private static final Tolerance HOLDING = new Tolerance(0.01, 0.004);
-
-    private static final Tolerance OPEN = new Tolerance(0.1, 0.02);
-
-    /** More are late only in a stall, which says nothing of the load. */
-    private static final double LATE_IN_STALL = 0.5;
-
-    /** Up to this multiple of the base there is no queue. The target rests so far above the base. */
-    private static final double LEAST_OF_BASE = 1.2;
-
-    private static final double QUEUE_NANOS = 30e6;
-    private static final double NOISE_OF_BASE = 0.75;
-
-    /** Answers that take this multiple of the log's time have met a queue, even if the base has learnt it. */
-    private static final double QUEUED_OF_LOG = 3;
-
-    /** A quick cluster may have this much, and a slow one no more than that. */
-    private static final double AMPLE_NANOS = 45e6;
-
-    static final long HIGHEST_NANOS = Nanos.millis(115);
-
-    /** The target rises by at most this much in a period, and falls up to so many times as fast. */
-    private static final double STEP_NANOS = 0.5e6;
-
-    private static final double MOST_STEPS_DOWN = 5;
-
-    /** The base begins as the mean of so many periods. It follows a change in so many: down, up, and when it has proved wrong. */
-    private static final int FIRST_PERIODS = 10;
-
-    private static final int PERIODS_DOWN = 30;
-    private static final int PERIODS_UP = 150;
-    private static final int PERIODS_WHEN_WRONG = 5;
-
-    /** Cuts are futile once they have gone on for so many periods, and left only this share of the throughput. */
-    private static final int FUTILE_PERIODS = 8;
-
-    private static final double FUTILE_SPEED = 0.6;
-
-    private double baseNanos = AMPLE_NANOS - QUEUE_NANOS;
-    private double targetNanos = AMPLE_NANOS;
-    private int periods;
-    private int periodsAbove;
-
     Levels levels() {
-        return new Levels((long) baseNanos, (long) targetNanos);
+        return new Levels(Math.max(nanosAt(LOWEST), usualNanos()), restingNanos());
     }
 
     long nanos() {
-        return (long) targetNanos;
+        // Hosts that often pause need the room for that in an overload too, or they could not work off its resends.
+        return (long)
+                (share * (double) (isOftenLate() && !isFlooded ? (restingNanos() + openNanos()) / 2 : restingNanos()));
     }
 
-    /** The base, and room for its noise. Only in a flood is the target less. */
-    long roomyNanos() {
-        return (long) Math.clamp(
-                baseNanos + Math.min(NOISE_OF_BASE * baseNanos, QUEUE_NANOS), QUEUE_NANOS, (double) HIGHEST_NANOS);
+    long restingNanos() {
+        return Math.max(nanosAt(RESTING), queuedNanos() + nanosAt(RESTING) - nanosAt(QUEUED));
+    }
+
+    /** While the cluster is not full. A log that is slower than the deadline makes all late, and holding them back would not help. */
+    long openNanos() {
+        return Math.max(
+                Math.clamp(usualNanos() + 2 * cluster.logNanos(), restingNanos(), restingNanos() + PAUSE_NANOS),
+                2 * cluster.logNanos());
     }
 
     /** An answer that is quicker than this met no queue to speak of. */
     long quickNanos() {
-        return (long) Math.max(leastNanos(), 0.6 * targetNanos);
+        return Math.max(nanosAt(QUICK), usualNanos());
     }
 
     /** Many answers that are slower than this mean that some will soon be late. */
     long slowNanos() {
-        return (long) (baseNanos + 0.6 * (Timeline.BUDGET_NANOS - baseNanos));
+        return Math.min(nanosAt(SLOW), SLOWEST_NANOS);
     }
 
-    /** For lines that lose nothing by waiting, and so should make nobody late. */
-    long bulkNanos() {
-        return (long) Math.min(targetNanos, Math.max(AMPLE_NANOS, leastNanos()));
+    /** Whether answers plainly wait inside the cluster. */
+    boolean isQueued() {
+        return cluster.hasAnswers()
+                && cluster.latencyNanos() > Math.max(queuedNanos(), cluster.logNanos() + LEAST_QUEUE_NANOS);
     }
 
-    /** For a period with answers. Unless it may tighten, it does not stay below {@link #roomyNanos}. */
-    void endPeriod(ClusterLoad load, boolean isHolding, boolean mayTighten) {
-        baseNanos = (double) load.levels().baseNanos();
-        targetNanos = (double) load.levels().targetNanos();
-        if (load.lateShare() < LATE_IN_STALL) {
-            learnBase(load, isHolding);
-        }
-        double lowestNanos = mayTighten ? 0 : Math.min((double) roomyNanos(), targetNanos + 2 * STEP_NANOS);
-        if (load.lateShare() < LATE_IN_STALL || isHolding) {
-            targetNanos += STEP_NANOS * Math.max(-MOST_STEPS_DOWN, steps(load, isHolding));
-        }
-        targetNanos = Math.clamp(Math.max(targetNanos, lowestNanos), AMPLE_NANOS / 2, (double) HIGHEST_NANOS);
+    /** Whether answers take no longer than the limit is made for. */
+    boolean isKept() {
+        return cluster.hasAnswers() && cluster.latencyNanos() < restingNanos();
     }
 
-    /** The base may be that of a far lighter load, so while the target holds load back it rises for as long as the answers allow. */
-    private double steps(ClusterLoad load, boolean isHolding) {
-        // Searches of many rounds are slow at any load, so near the base only late answers count.
-        boolean heedsSlow = targetNanos > Math.min((double) roomyNanos(), QUEUED_OF_LOG * (double) load.logNanos());
-        return isHolding
-                ? Math.min(HOLDING.margin(load, heedsSlow), !heedsSlow || load.latencyNanos() > quickNanos() ? 1 : 0)
-                : Math.min(OPEN.margin(load, heedsSlow), targetNanos < restingNanos() ? 1 : -1);
+    /** Whether answers are late now and then at a load that the cluster carries well. */
+    boolean isOftenLate() {
+        return usualLateShare > MOST_SLOW / 2;
     }
 
-    private void learnBase(ClusterLoad load, boolean isHolding) {
-        double latency = (double) load.latencyNanos();
-        // The backlog of a stall makes answers slow and few, as a base that is too low would.
-        periodsAbove =
-                latency > Math.max(targetNanos, (double) roomyNanos()) && !load.hasOverdue() ? periodsAbove + 1 : 0;
-        boolean isCalm = !isHolding && !load.hasQueue() && load.lateShare() < OPEN.late / 2;
-        if (periods == 0 || (isCalm && periods < FIRST_PERIODS)) {
-            moveBase(latency, ++periods);
-            targetNanos = restingNanos();
-        } else if (periods < FIRST_PERIODS && !isHolding && baseNanos < Math.min(latency, (double) load.logNanos())) {
-            // The nodes' first guesses are in their mean. The queue that those cause would keep it from being put
-            // right.
-            moveBase((double) load.logNanos(), 1);
-            targetNanos = restingNanos();
-        } else if (latency < baseNanos) {
-            moveBase(latency, isHolding && latency * LEAST_OF_BASE < baseNanos ? PERIODS_WHEN_WRONG : PERIODS_DOWN);
-        } else if (periodsAbove >= FUTILE_PERIODS
-                && load.throughput().speed() < FUTILE_SPEED * (1 - load.lateShare())) {
-            moveBase(latency, PERIODS_WHEN_WRONG);
-        } else if (isCalm || (periodsAbove >= FUTILE_PERIODS && load.lateShare() < HOLDING.late)) {
-            moveBase(latency, PERIODS_UP);
+    /** The multiple of the present rate that the limit has room for, at the latency of the last moments. */
+    double slack() {
+        return Math.clamp((double) nanos() / (meanNanos + 1), 1, MOST_SLACK);
+    }
+
+    /** @param isHolding load is being held back, so the target is in force */
+    void endPeriod(boolean isHolding, boolean isFlooded) {
+        this.isFlooded = isFlooded;
+        if (cluster.hasAnswers()) {
+            if (!isHolding && cluster.queued().all() == 0) {
+                learn();
+            }
+            meanNanos +=
+                    ((double) cluster.latencyNanos() - meanNanos) * Admission.PERIOD_NANOS / ClusterLoad.MEMORY_NANOS;
+            steer(isHolding);
         }
     }
 
-    private void moveBase(double towardsNanos, int inPeriods) {
-        baseNanos += (towardsNanos - baseNanos) / inPeriods;
+    private void learn() {
+        usualPeriods = Math.min(usualPeriods + 1, USUAL_PERIODS);
+        usualBeyondLogNanos +=
+                ((double) (cluster.latencyNanos() - cluster.logNanos()) - usualBeyondLogNanos) / usualPeriods;
+        usualRate += (cluster.inTimeRate() - usualRate) / usualPeriods;
+        usualLateShare += (cluster.lateShare() - usualLateShare) / usualPeriods;
     }
 
-    private double leastNanos() {
-        return Math.clamp(LEAST_OF_BASE * baseNanos, AMPLE_NANOS / 2, (double) HIGHEST_NANOS);
+    /** Only in a flood, where much is refused anyway, does it aim below what is usual. Else its refusals would keep the overload going. */
+    private void steer(boolean isHolding) {
+        double lateAnyway = isFlooded ? 0 : 2 * usualLateShare;
+        // Pauses and long searches make answers slow at any load, so slow ones count only where there is a queue.
+        boolean heedsSlow = lateAnyway < MOST_SLOW / 2 && cluster.latencyNanos() > quickNanos();
+        double excess = Math.max(
+                cluster.lateShare() / (MOST_LATE + lateAnyway), heedsSlow ? cluster.slowShare() / MOST_SLOW : 0);
+        boolean isTooSlow = cluster.latencyNanos() > (isFlooded ? restingNanos() : slowNanos());
+        heldPeriods = isHolding && !cluster.isStalled() ? heldPeriods + 1 : 0;
+        boolean hasRateToSpare = cluster.runsAt(LEAST_KEPT) && cluster.inTimeRate() > OVER_USUAL * usualRate;
+        boolean mayFall =
+                heldPeriods > SETTLING_PERIODS && (isTooSlow || (hasRateToSpare && (isFlooded || !isOftenLate())));
+        double steps = mayFall ? Math.min(MOST_STEPS, excess - 1) : isQueued() ? -1 : -MOST_STEPS / 2.0;
+        // With no queue in the cluster, the limit is all that keeps its rate down.
+        steps = cluster.latencyNanos() < nanosAt(LOWEST) ? -MOST_STEPS : steps;
+        double unqueued = (double) queuedNanos() / (double) restingNanos();
+        double least = cluster.lateShare() > LEAST_SHARE ? 0 : isTooSlow || isFlooded ? LEAST_SHARE : unqueued;
+        share = Math.clamp(share * (1 - STEP * steps), Math.min(share, least), 1);
     }
 
-    private double restingNanos() {
-        return Math.clamp(baseNanos + QUEUE_NANOS, AMPLE_NANOS, (double) HIGHEST_NANOS);
+    private long usualNanos() {
+        return Math.min(nanosAt(0) + (long) usualBeyondLogNanos, slowNanos());
+    }
+
+    private long queuedNanos() {
+        return Math.clamp((long) (OF_USUAL * (double) usualNanos()), nanosAt(QUEUED), slowNanos());
+    }
+
+    private long nanosAt(double part) {
+        long logNanos = Math.min(cluster.logNanos(), isFlooded ? LONGEST_LOG_IN_FLOOD_NANOS : LONGEST_LOG_NANOS);
+        return logNanos + (long) (part * (double) (Timeline.BUDGET_NANOS - logNanos));
     }
 }

@@ -12,10 +12,13 @@ import ringwatch.base.wire.WireId;
  */
 @WireId(300)
 record Load(Answers answers, Queued queued, int shed, int hard, LatencyTarget.Levels levels, List<Demand> demands) {
-    /** Of the transfers that it let in while they could be in time: how many were answered, how many of those nearly late or worse, how many late, in what time together, and how much of that went into saving them. */
+    /**
+     * Of the transfers that have left the flight: how many, in what time together, and how much of that went into saving them. Only those
+     * that went in while they could be in time count as late, or as slow, which is nearly late or worse.
+     */
     record Answers(int count, int slow, int late, long sumNanos, long savingNanos) {}
 
-    /** How many transfers wait there now, how many of those can no longer be in time, and in how many requests. */
+    /** How many transfers wait there now, how many of those are overdue with no stall to excuse it, and in how many requests. */
     record Queued(int all, int overdue, int overdueRequests) {}
 
     /**
@@ -27,4 +30,8 @@ record Load(Answers answers, Queued queued, int shed, int hard, LatencyTarget.Le
      * @param searched the work of its costly searches there, whichever node let them in
      */
     record Demand(String sender, int offered, int distinct, int given, int searched) {}
+
+    boolean isIdle() {
+        return demands.isEmpty() && queued.all == 0 && answers.count == 0;
+    }
 }

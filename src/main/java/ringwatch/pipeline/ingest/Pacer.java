@@ -2,12 +2,13 @@ package ringwatch.pipeline.ingest;
 
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
 
 /**
- * Lets the lines of large requests in only as fast as they are decided. They have a limit of their own within the node's, under which
- * the senders take turns. Owned by the front loop.
+ * Lets the lines of large requests in only as fast as they are decided. The senders take turns in the room that other requests
+ * leave. Owned by the front loop.
  */
 final class Pacer {
     /** A request is refused if the lines ahead of it would take longer. */
@@ -16,19 +17,13 @@ final class Pacer {
     /** Lines that wait sit out a spell of this length in which the cluster takes nothing. */
     private static final long PATIENCE_NANOS = Nanos.seconds(5);
 
-    private static final int FLOOR = 16;
-    private static final int MOST_UNUSED = Intake.MAX_UNPACED;
-    private static final int CEILING = 2048;
     private static final int LINES_PER_TURN = 64;
 
     private static final double FIRST_LINES_PER_SECOND = 5000;
-    private static final long RATE_MEMORY_NANOS = Nanos.seconds(1);
 
     private final Admission admission;
     private final FairQueue waiting = new FairQueue();
-    private final ConcurrencyLimit limit = new ConcurrencyLimit(FLOOR);
     private double linesPerNano = FIRST_LINES_PER_SECOND / Nanos.seconds(1);
-    private int inFlight;
     private int answers;
     private boolean isStopping;
     private long headroomNanos;
@@ -54,23 +49,15 @@ final class Pacer {
         return waiting.isEmpty();
     }
 
-    boolean canLetIn() {
-        return inFlight < limit.size() && !waiting.isEmpty();
-    }
-
     void letIn(long nowNanos, ObjIntConsumer<Submission> lines) {
         headroomNanos = nowNanos;
-        while (canLetIn()) {
-            var next = waiting.next(admission::hasRoomForBulk);
-            if (next == null) {
-                return;
-            }
-            int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, limit.size() - inFlight));
+        Predicate<Submission> hasRoom = request -> admission.limiter.roomForBulk(request.sender) > 0;
+        for (var next = waiting.next(hasRoom); next != null; next = waiting.next(hasRoom)) {
+            int count = Math.min(next.waiting(), Math.min(LINES_PER_TURN, admission.limiter.roomForBulk(next.sender)));
             waiting.serve(next, count);
-            inFlight += count;
-            limit.onUsed(inFlight);
+            next.sender.distinct.addAndGet(count);
             admission.onAdmitted(next.sender, count);
-            admission.limiter.onLetIn(next, count);
+            admission.inFlight.add(next, count);
             lines.accept(next, count);
         }
     }
@@ -86,7 +73,6 @@ final class Pacer {
     }
 
     void onAnswered() {
-        inFlight--;
         answers++;
     }
 
@@ -97,12 +83,8 @@ final class Pacer {
             return;
         }
         refuse(backlog);
-        if (answers > 0) {
-            admission.limiter.steerBulk(limit);
-        }
-        limit.endPeriod(inFlight, FLOOR, MOST_UNUSED, CEILING);
         if (!waiting.isEmpty()) {
-            double weight = Math.min(1, (double) elapsedNanos / RATE_MEMORY_NANOS);
+            double weight = Math.min(1, (double) elapsedNanos / ClusterLoad.MEMORY_NANOS);
             linesPerNano += weight * ((double) answers / (double) elapsedNanos - linesPerNano);
         }
         periodStartNanos = nowNanos;

@@ -1,7 +1,6 @@
 package ringwatch.pipeline.ingest;
 
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
@@ -9,8 +8,29 @@ import ringwatch.base.model.Subject;
 
 /** One token's traffic. Any thread may use the atomic counters and read the volatile fields. The rest belongs to the front loop. */
 final class Sender {
-    /** Its transfers are costly from this multiple of the others' work on. */
+    /** A sender's transfers are costly from this multiple of the others' work on. */
     static final double COSTLY = 4;
+
+    /** What it wants is estimated from a sample, which can miss it all. So it counts as at least this part of what it sends. */
+    private static final double LEAST_NEW = 0.1;
+
+    /** How many there are in {@link ClusterLoad#MEMORY_NANOS} in the whole cluster: lately, and as a mean over a longer time. */
+    private static final class Count {
+        static final int LONGER = 5;
+
+        double recent;
+        double lasting;
+
+        void add(double transfers) {
+            recent += transfers;
+            lasting += transfers / LONGER;
+        }
+
+        void fade(double kept) {
+            recent *= kept;
+            lasting *= Math.pow(kept, 1.0 / LONGER);
+        }
+    }
 
     final String name;
 
@@ -27,120 +47,89 @@ final class Sender {
     /** Stands for the size of a request that is refused unread. */
     volatile int lastRequestSize = 1;
 
-    /** That of one line of its last request here, until the period ends. */
+    /** That of one line of its last request here. */
     volatile @Nullable Name sampledId;
 
-    /** How many of those lay in each space of ids, as sums that fade. A bank has only its own. */
-    private final Map<String, Double> spaces = new TreeMap<>();
-
-    private double samples;
-
-    // In the whole cluster, as sums that fade.
-    volatile double recentlyOffered;
-    private double recentlyDistinct;
-    private double recentlyGiven;
-    private double recentlySearched;
-
-    // The same with a longer memory, so that a sender that has been held back is still known to be costly.
-    private double longOffered;
-    private double longGiven;
-    private double longSearched;
+    private final Count sent = new Count();
+    private final Count wanted = new Count();
+    private final Count letIn = new Count();
+    private final Count searches = new Count();
 
     /** The work that one of its transfers causes, where an ordinary one causes 1. */
-    volatile double price = 1;
+    double price = 1;
 
     /** That price beside the mean of what the others have been given. */
     double weight = 1;
 
+    /** How many more than it lately has it may send, and still be within its share. */
+    double spare = Intake.MAX_UNPACED / 2.0;
+
+    /** One sender is asking for a large part of the cluster. */
+    boolean isBesideFlood;
+
     /** How much of what it sends fits its share. */
     volatile double fittingPart = 1;
 
-    /** Some sender that wants more than its share sends far costlier transfers. */
-    volatile boolean isCheap;
-
-    /** Over the longer memory it has kept within its share, and the overload is plainly another's doing. */
-    volatile boolean isBystander;
-
-    /** It has lately had clearly more than its share. */
+    /** It has lately had more than its share. */
     volatile boolean isAhead;
 
     Sender(String name) {
         this.name = name;
     }
 
-    boolean isCostly() {
-        return weight >= COSTLY;
+    boolean isWithinShare() {
+        return offered.get() < spare;
     }
 
-    double workWanted() {
-        return price * Math.max(recentlyDistinct, recentlyGiven);
+    double wanted() {
+        return Math.max(Math.max(wanted.recent, letIn.recent), LEAST_NEW * sent.recent);
     }
 
-    double workOfferedForLong() {
-        return price * longOffered;
+    /** What it wants in the long run, unless the last moments differ from that by more than chance. */
+    double steadilyWanted() {
+        double chance = Math.sqrt(2 * lastRequestSize * wanted.lasting);
+        return Math.clamp(wanted.lasting, wanted() - chance, wanted() + chance);
+    }
+
+    /** The work that it wants, without what chance may have added. */
+    double surelyWantedWork() {
+        return price * Math.max(LEAST_NEW * sent.recent, wanted() - Math.sqrt(lastRequestSize * wanted()));
     }
 
     double given() {
-        return recentlyGiven;
-    }
-
-    double workGiven() {
-        return price * recentlyGiven;
+        return letIn.recent;
     }
 
     boolean isIdle() {
-        return recentlyOffered + longSearched + offered.get() + searched < 0.1 && underWay.get() == 0;
+        return sent.lasting + searches.lasting + offered.get() + searched < 0.1 && underWay.get() == 0;
     }
 
-    /** What still waits is offered again, spread over so many periods. */
-    Load.Demand takeDemand(int periods) {
-        int again = Math.max(0, underWay.get() - inFlight + periods / 2) / periods;
-        var demand = new Load.Demand(name, offered.getAndSet(0) + again, distinct.getAndSet(0), given, searched);
+    /** A bank has only its own space of ids, but an admin's token sends in any. */
+    boolean sendsIn(String space) {
+        var id = sampledId;
+        return space.equals(id == null ? name : Subject.senderOf(id));
+    }
+
+    Load.Demand takeDemand() {
+        var demand = new Load.Demand(name, offered.getAndSet(0), distinct.getAndSet(0), given, searched);
         given = 0;
         searched = 0;
         return demand;
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front loop writes.
     void add(Load.Demand demand) {
-        recentlyOffered += demand.offered();
-        recentlyDistinct += demand.distinct();
-        recentlyGiven += demand.given();
-        longOffered += demand.offered();
-        longGiven += demand.given();
+        sent.add(demand.offered());
+        wanted.add(demand.distinct());
+        letIn.add(demand.given());
     }
 
     void charge(double work) {
-        recentlySearched += work;
-        longSearched += work;
+        searches.add(work);
     }
 
-    /** About how many of its transfers lay in a space. */
-    double sentIn(String space) {
-        return (longGiven + 1) * (samples > 0 ? spaces.getOrDefault(space, 0.0) / samples : space.equals(name) ? 1 : 0);
-    }
-
-    private void takeSample(double kept) {
-        var id = sampledId;
-        if (id != null) {
-            sampledId = null;
-            spaces.replaceAll((_, count) -> count * kept);
-            spaces.values().removeIf(count -> count < 0.1);
-            spaces.merge(Subject.senderOf(id), 1.0, Double::sum);
-            samples = samples * kept + 1;
-        }
-    }
-
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front loop writes.
-    void fade(double kept, double keptForLong) {
-        takeSample(keptForLong);
-        recentlyOffered *= kept;
-        recentlyDistinct *= kept;
-        recentlyGiven *= kept;
-        recentlySearched *= kept;
-        longOffered *= keptForLong;
-        longGiven *= keptForLong;
-        longSearched *= keptForLong;
-        price = 1 + Math.max(recentlySearched / (recentlyGiven + 1), longSearched / (longGiven + 1));
+    /** By the longer mean too, so that a sender that has been held back is still known to be costly. */
+    void fade(double kept) {
+        List.of(sent, wanted, letIn, searches).forEach(count -> count.fade(kept));
+        price = 1 + Math.max(searches.recent / (letIn.recent + 1), searches.lasting / (letIn.lasting + 1));
     }
 }

@@ -28,8 +28,8 @@ final class Submission {
     /** Whether its latest {@link Inquiry} had to claim any. The next then looks up its ids along with its names, to save a trip. */
     boolean bringsNewNames;
 
-    /** It is not shed, since its sender was within its share when it came, or since it has sat out a stall. */
-    boolean isSpared;
+    /** It is not shed, since it has sat out a stall. */
+    boolean isExcused;
 
     /** When it came to the {@link WaitingRoom}, and whether it has been there too long. */
     long queuedNanos;

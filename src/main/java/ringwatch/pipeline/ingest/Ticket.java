@@ -11,7 +11,10 @@ import ringwatch.cluster.reads.Job;
 final class Ticket {
     final Submission submission;
     final int line;
-    final long arrivedNanos;
+
+    /** When its deadline began. For a large request's line that is when it can leave for the log. */
+    long arrivedNanos;
+
     final long letInNanos;
 
     /** It had waited too long by then, so a timeout says nothing of the cluster. */
@@ -49,7 +52,7 @@ final class Ticket {
     /** Why it got no stamp, and so is not saved. */
     Stamps.@Nullable Refusal unstamped;
 
-    /** How many were in flight with it when it was let in. */
+    /** How many that could be in time were in flight with it when it was let in, if it could itself. */
     int company;
 
     boolean answered;
@@ -65,6 +68,7 @@ final class Ticket {
 
     void onIdentified(long nowNanos) {
         untimedNanos = submission.isPaced() ? nowNanos - letInNanos : 0;
+        arrivedNanos += untimedNanos;
     }
 
     /** Notes a refusal of stamps, if there is one and the transfer needs a stamp. Returns whether it has met one, now or before. */

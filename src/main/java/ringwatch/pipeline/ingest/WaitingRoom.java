@@ -23,6 +23,14 @@ final class WaitingRoom {
 
     private static final long URGENT_IN_OVERLOAD_NANOS = Nanos.millis(2500);
 
+    /** So many may be one node's part of a wave, which is not let in before the reports of all have shown its size. */
+    private static final int WAVE = 10 * Intake.MAX_UNPACED;
+
+    private static final long REPORTED_NANOS = 3 * Admission.PERIOD_NANOS;
+
+    /** While the cluster is full, an overdue request waits so long to see whether shedding begins. Its resend could be in time. */
+    private static final long UNDECIDED_NANOS = Nanos.millis(800);
+
     /** Then they are refused all the same. */
     private static final long LONGEST_WAIT_NANOS = Nanos.millis(4500);
 
@@ -31,15 +39,11 @@ final class WaitingRoom {
     private final Admission admission;
     private final Limiter limiter;
     private final ObjIntConsumer<Submission> letIn;
-    private final FairQueue withinShare = new FairQueue();
-    private final FairQueue overShare = new FairQueue();
+    private final FairQueue timely = new FairQueue();
     private final FairQueue overdue = new FairQueue();
-    private final List<FairQueue> queues = List.of(withinShare, overShare, overdue);
 
     /** The turns that were given in this release. */
     private final List<Turn> turns = new ArrayList<>();
-
-    private boolean wasRefusing;
 
     WaitingRoom(Admission admission, ObjIntConsumer<Submission> letIn) {
         this.admission = admission;
@@ -48,24 +52,19 @@ final class WaitingRoom {
     }
 
     boolean isEmpty() {
-        return withinShare.isEmpty() && overShare.isEmpty() && overdue.isEmpty();
+        return timely.isEmpty() && overdue.isEmpty();
     }
 
-    Load.Queued queued() {
-        long all = queues.stream().flatMapToLong(FairQueue::lines).sum();
-        return new Load.Queued((int) all, (int) overdue.lines().sum(), overdue.requests());
-    }
-
-    /** With nobody ahead and any room at all, a request goes in at once and whole. */
+    /** With nobody ahead and room for all of it, a request goes in at once. */
     void add(Submission submission, long nowNanos) {
         submission.queuedNanos = nowNanos;
         if (movesIfOverdue(submission, nowNanos)) {
             return;
-        } else if (isEmpty() && !admission.isShedding() && limiter.hasRoomFor(submission)) {
-            limiter.onLetIn(submission, submission.waiting());
+        } else if (isEmpty() && limiter.roomFor(submission, nowNanos) == submission.waiting()) {
+            admission.inFlight.add(submission, submission.waiting());
             letIn.accept(submission, submission.waiting());
         } else {
-            (submission.isSpared ? withinShare : overShare).add(submission);
+            timely.add(submission);
         }
     }
 
@@ -74,17 +73,18 @@ final class WaitingRoom {
         if (isEmpty()) {
             return;
         }
-        expire(nowNanos);
-        long urgentNanos = admission.deadline.stretch(admission.isShedding() ? URGENT_IN_OVERLOAD_NANOS : URGENT_NANOS);
-        serve(withinShare, limiter::hasRoomWithinShare, Submission::waiting);
-        if (serve(
-                        overdue,
-                        request -> nowNanos - request.arrivedNanos >= urgentNanos,
-                        request -> roomForOverdue(request, true))
-                && serve(overShare, Submission::hasBegun, limiter::roomFor)
-                && serve(overShare, _ -> true, limiter::roomFor)
-                && withinShare.isEmpty()) {
-            serve(overdue, _ -> true, request -> roomForOverdue(request, false));
+        ToIntFunction<Submission> inTime = request -> limiter.roomFor(request, nowNanos);
+        timely.removeHeads(submission -> movesIfOverdue(submission, nowNanos));
+        serve(timely, request -> request.sender.isWithinShare(), inTime);
+        if (serve(overdue, request -> isUrgent(request, nowNanos), request -> limiter.roomForOverdue(request, true))
+                && serve(timely, Submission::hasBegun, inTime)
+                && serve(timely, _ -> true, inTime)) {
+            long reportedNanos =
+                    admission.maySoonShed() ? UNDECIDED_NANOS : admission.waiting() < WAVE ? 0 : REPORTED_NANOS;
+            serve(
+                    overdue,
+                    request -> nowNanos - request.queuedNanos >= reportedNanos,
+                    request -> limiter.roomForOverdue(request, false));
         }
         turns.sort(Comparator.comparingLong(turn -> turn.submission.arrivedNanos - nowNanos));
         turns.forEach(turn -> letIn.accept(turn.submission, turn.lines));
@@ -93,12 +93,49 @@ final class WaitingRoom {
 
     /** Refuses what waits of each request for which there is a cause. */
     void refuse(Function<Submission, @Nullable String> causeOf) {
-        queues.forEach(queue -> queue.refuse(causeOf));
+        timely.refuse(causeOf);
+        overdue.refuse(causeOf);
     }
 
-    /** Nothing that is overdue by now will be shed. */
-    void spareOverdue() {
-        overdue.forEach(submission -> submission.isSpared = true);
+    /** Refuses the overdue requests that are to be shed, or have waited too long. */
+    void shed(long nowNanos) {
+        overdue.refuse(
+                request -> sheds(request) || hasWaited(request, LONGEST_WAIT_NANOS, nowNanos) ? OVERLOADED : null);
+    }
+
+    /** Excuses the overdue requests that a stall accounts for, and counts what waits. */
+    Load.Queued review(Stalls stalls) {
+        var requests = overdue.all();
+        int excused = requests.stream()
+                .filter(request -> request.isExcused)
+                .mapToInt(Submission::waiting)
+                .sum();
+        double mostExcused = admission.isShedding() ? 0 : stalls.excused();
+        int lines = 0;
+        int count = 0;
+        for (var request : requests) {
+            if (!request.isExcused && excused < mostExcused && stalls.cameInOne(request)) {
+                request.isExcused = true;
+                excused += request.waiting();
+            } else if (!request.isExcused) {
+                lines += request.waiting();
+                count++;
+            }
+        }
+        // Those that a stall's transfers have displaced are the stall's too.
+        int unexcused = (int) Math.clamp(excused + lines - mostExcused, 0, lines);
+        return new Load.Queued((int) timely.lines().sum() + excused + lines, unexcused, unexcused > 0 ? count : 0);
+    }
+
+    /** In an overload, those of a sender within its share do not wait for that. */
+    private boolean isUrgent(Submission submission, long nowNanos) {
+        return admission.isShedding()
+                ? submission.sender.isWithinShare() || hasWaited(submission, URGENT_IN_OVERLOAD_NANOS, nowNanos)
+                : hasWaited(submission, URGENT_NANOS, nowNanos);
+    }
+
+    private boolean hasWaited(Submission submission, long usualNanos, long nowNanos) {
+        return nowNanos - submission.arrivedNanos >= admission.deadline.stretch(usualNanos);
     }
 
     /** Returns whether there was room for all that may go. A request that gets only a part of its lines in has taken the last, or its sender's. */
@@ -110,45 +147,27 @@ final class WaitingRoom {
                 return false;
             }
             queue.serve(next, lines);
-            limiter.onLetIn(next, lines);
+            admission.inFlight.add(next, lines);
             turns.add(new Turn(next, lines));
         }
         return true;
     }
 
-    private int roomForOverdue(Submission submission, boolean isUrgent) {
-        return admission.mayLetOverdueIn() ? limiter.roomForOverdue(submission, isUrgent) : 0;
-    }
-
-    private void expire(long nowNanos) {
-        withinShare.removeHeads(submission -> movesIfOverdue(submission, nowNanos));
-        overShare.removeHeads(submission -> movesIfOverdue(submission, nowNanos));
-        if (limiter.refuses() && !wasRefusing) {
-            overdue.forEach(submission -> sheds(submission, nowNanos));
-        }
-        wasRefusing = limiter.refuses();
-        overdue.removeHeads(submission -> submission.waiting() == 0 || sheds(submission, nowNanos));
-    }
-
     /** Returns whether the request is overdue, and so has been shed or put with those. */
     private boolean movesIfOverdue(Submission submission, long nowNanos) {
         submission.isOverdue = limiter.isOverdue(submission, nowNanos);
-        if (submission.isOverdue && !sheds(submission, nowNanos)) {
+        if (submission.isOverdue && sheds(submission)) {
+            submission.refuseRest(OVERLOADED);
+        } else if (submission.isOverdue) {
             overdue.add(submission);
         }
         return submission.isOverdue;
     }
 
-    /** Returns whether it has refused the overdue request. */
-    private boolean sheds(Submission submission, long nowNanos) {
-        boolean sheds = (limiter.refuses() && !admission.spares(submission))
-                || nowNanos - submission.arrivedNanos >= admission.deadline.stretch(LONGEST_WAIT_NANOS);
-        if (sheds) {
-            // One that a pause made overdue before it got here shows no lack of room, and so must not keep an overload
-            // going.
-            admission.onShed(nowNanos == submission.queuedNanos ? 0 : submission.waiting());
-            submission.refuseRest(OVERLOADED);
-        }
+    /** Returns whether an overdue request is to be shed, and then counts it so. */
+    private boolean sheds(Submission submission) {
+        boolean sheds = admission.isShedding() && !submission.isExcused && !submission.sender.isWithinShare();
+        admission.onShed(sheds ? submission.waiting() : 0);
         return sheds;
     }
 }

@@ -55,7 +55,7 @@ public final class LateReleases {
     private final IntPredicate canCheck;
     private final LongSupplier nowMicros;
     private final LongSupplier writerLagNanos;
-    private final BooleanSupplier isRefusing;
+    private final BooleanSupplier transfersWait;
     private final LatelyCited cited;
     private @Nullable Work work;
 
@@ -66,8 +66,8 @@ public final class LateReleases {
             IntPredicate canCheck,
             LongSupplier nowMicros,
             LongSupplier writerLagNanos,
-            BooleanSupplier isRefusing) {
-        this.isRefusing = isRefusing;
+            BooleanSupplier transfersWait) {
+        this.transfersWait = transfersWait;
         this.writerLagNanos = writerLagNanos;
         this.casework = casework;
         this.host = host;
@@ -145,7 +145,7 @@ public final class LateReleases {
             pace.observe(
                     host.front().nowNanos(),
                     writerLagNanos.getAsLong(),
-                    isRefusing.getAsBoolean(),
+                    transfersWait.getAsBoolean(),
                     !found.isEmpty(),
                     (double) owed.rows() * own.cardinality() / shards);
             chores.forEach(Chore::runIfDue);

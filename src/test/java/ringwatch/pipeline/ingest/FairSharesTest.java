@@ -47,13 +47,13 @@ class FairSharesTest {
     }
 
     private boolean isWithin(String name) {
-        return shares.isWithin(shares.sender(name));
+        return shares.sender(name).isWithinShare();
     }
 
     private void periods(int count, Load.Demand... demands) {
         for (int i = 0; i < count; i++) {
             shares.hear(List.of(demands));
-            shares.endPeriod(Admission.PERIOD_NANOS);
+            shares.endPeriod(Admission.PERIOD_NANOS, 1);
         }
     }
 }
