@@ -5,6 +5,7 @@
     <file><source>ringwatch</source><fileMode>0755</fileMode></file>
     <file><source>packaging/ringwatch@.service</source></file>
     <file><source>packaging/ringwatch-archive.service</source></file>
+    <file><source>target/ringwatch-${project.version}.cdx.json</source><destName>bom.cdx.json</destName></file>
   </files>
   <fileSets>
     <fileSet><directory>${project.build.directory}/lib</directory><outputDirectory>lib</outputDirectory></fileSet>

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.config.AdminAccess;
 import ringwatch.base.model.Member;
 
 /**
@@ -46,13 +46,9 @@ public record ClientSettings(
         this(nodes, token, authority, 1, DEFAULT_RETRY_FOR);
     }
 
-    /** The nodes that hold the graph, as the admin. Those that only keep the log are spared, since every transfer waits for them. */
-    public static ClientSettings of(ClusterFolder folder) {
-        var urls = folder.members().stream()
-                .filter(Member::holdsGraph)
-                .map(folder::url)
-                .toList();
-        return new ClientSettings(urls, folder.adminToken(), folder.authority());
+    /** The nodes that hold the graph, as the admin. */
+    public static ClientSettings of(AdminAccess folder) {
+        return new ClientSettings(folder.graphUrls(), folder.adminToken(), folder.authority());
     }
 
     /** {@link URI} itself knows no default port, and no host with an underscore. */

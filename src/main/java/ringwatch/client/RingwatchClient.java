@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.config.ClusterFolder;
+import ringwatch.base.config.AdminAccess;
 
 /**
  * Calls a cluster. Any thread may use it; futures complete on the client's own threads, which must not be blocked.
@@ -42,7 +42,7 @@ public final class RingwatchClient implements AutoCloseable {
     private final LongAdder allRefusals = new LongAdder();
 
     /** All nodes of the cluster, as its admin. */
-    public RingwatchClient(ClusterFolder folder) {
+    public RingwatchClient(AdminAccess folder) {
         this(ClientSettings.of(folder));
     }
 

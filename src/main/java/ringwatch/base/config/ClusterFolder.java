@@ -34,7 +34,7 @@ import ringwatch.base.files.Folders;
 import ringwatch.base.model.Member;
 
 /** Knows where everything lies in the folder that {@code --dir} names. Secrets are readable only by their owner. */
-public final class ClusterFolder {
+public final class ClusterFolder implements AdminAccess {
     private static final String SECRET = "rw-------";
     private static final String PUBLIC = "rw-r--r--";
 
@@ -256,6 +256,7 @@ public final class ClusterFolder {
                         Pem.read(files.certificate()).certificates().getFirst());
     }
 
+    @Override
     public String adminToken() {
         try {
             return Files.readString(tokenFile()).strip();
@@ -337,13 +338,18 @@ public final class ClusterFolder {
         return authority().map(_ -> tlsFiles(node));
     }
 
-    /** The certificate that clients trust. Empty for a cluster without TLS. */
+    @Override
     public Optional<Path> authority() {
         return settings().tls() ? Optional.of(authorityFile()) : Optional.empty();
     }
 
     public URI url(Member member) {
         return URI.create((settings().tls() ? "https://" : "http://") + member.host() + ":" + member.port());
+    }
+
+    @Override
+    public List<URI> graphUrls() {
+        return members().stream().filter(Member::holdsGraph).map(this::url).toList();
     }
 
     public List<URI> urls() {

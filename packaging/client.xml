@@ -1,0 +1,24 @@
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>client</id>
+  <formats><format>jar</format></formats>
+  <includeBaseDirectory>false</includeBaseDirectory>
+  <files>
+    <file>
+      <source>packaging/client-pom.xml</source>
+      <outputDirectory>META-INF/maven/ringwatch/ringwatch-client</outputDirectory>
+      <destName>pom.xml</destName>
+      <filtered>true</filtered>
+    </file>
+  </files>
+  <fileSets>
+    <fileSet>
+      <directory>${project.build.outputDirectory}</directory>
+      <outputDirectory/>
+      <includes>
+        <include>ringwatch/client/*.class</include>
+        <include>%regex[ringwatch/base/config/(AdminAccess|AuthorityFile|BadCertificate|Pem|Trust)(\$.*)?\.class]</include>
+        <include>%regex[ringwatch/base/net/(Addresses|Destination)(\$.*)?\.class]</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+</assembly>
