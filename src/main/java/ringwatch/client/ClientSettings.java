@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import ringwatch.base.config.AdminAccess;
-import ringwatch.base.model.Member;
 
 /**
  * How to reach a cluster.
