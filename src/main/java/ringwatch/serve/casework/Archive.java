@@ -45,6 +45,9 @@ final class Archive {
     /** The hub's own messages can all have a transaction with the same number. */
     private static final int STRAY_IDS_OF_A_SHARD = 16;
 
+    /** Ninety years at 100,000 a second. A scan that ends here has a prefix long enough for the store's filters, and so opens no file in vain. */
+    private static final long LAST_POSITION = (1L << 48) - 1;
+
     @WireId(702)
     record HistoryOf(Action.Target target, Name subject) implements Question.Query<History> {}
 
@@ -260,7 +263,7 @@ final class Archive {
                 Stream.concat(findings(shard, position).stream(), opened).toList(),
                 weak,
                 history,
-                new OutcomeHistory(OutcomeSink.of(facts, shard, position, Long.MAX_VALUE)));
+                new OutcomeHistory(OutcomeSink.of(facts, shard, position, LAST_POSITION)));
     }
 
     /** The strong alerts of the transfer at a position. */
