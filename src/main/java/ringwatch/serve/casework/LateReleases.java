@@ -21,6 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Change;
+import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.OwedChecks;
 import ringwatch.cluster.ledger.Rows;
 import ringwatch.serve.casework.Timeouts.Timeout;
@@ -45,9 +46,6 @@ public final class LateReleases {
 
     /** Those that something speaks against are looked at again so often, a batch at a time. */
     private static final long DISPUTED_PAUSE_NANOS = Nanos.seconds(2);
-
-    /** Any further one is left to people, until its shard is next taken over. */
-    private static final int MAX_DISPUTED = 1 << 16;
 
     private final Casework casework;
     private final OwnResolutions.Host host;
@@ -115,12 +113,13 @@ public final class LateReleases {
 
         private final Queue<Timeout> found = new ArrayDeque<>();
         private final Queue<Timeout> foundOld = new ArrayDeque<>();
-        private final Queue<Timeout> disputed = new ArrayDeque<>();
+        private final Disputes disputes =
+                new Disputes(SLOW_BATCH, read -> host.ledger().holds(read, Events.of(List.of()), null));
         private final List<Chore> chores = List.of(
                 new Chore(0, this::findNew),
                 new Chore(0, () -> release(found, pace.next(), pace::onBegun)),
                 new Chore(SLOW_PAUSE_NANOS / 2, () -> foundOld.isEmpty() ? findOld() : releaseSlowly(foundOld)),
-                new Chore(DISPUTED_PAUSE_NANOS, () -> releaseSlowly(disputed)));
+                new Chore(DISPUTED_PAUSE_NANOS, () -> releaseSlowly(disputes.due())));
 
         /** For each shard: no later row is one of its timeouts. */
         private final long[] lastTimeout =
@@ -248,10 +247,8 @@ public final class LateReleases {
                                 if (failure != null || !isDone) {
                                     from.addAll(batch);
                                 } else {
-                                    batch.stream()
-                                            .filter(round::stays)
-                                            .limit(Math.max(0, MAX_DISPUTED - disputed.size()))
-                                            .forEach(disputed::add);
+                                    disputes.add(
+                                            batch.stream().filter(round::stays).toList(), round.stayWhile());
                                 }
                             },
                             host.front());
@@ -272,7 +269,11 @@ public final class LateReleases {
             }
 
             void runIfDue() {
-                var begun = isBusy || host.front().nowNanos() - dueNanos < 0 ? null : step.get();
+                if (isBusy || host.front().nowNanos() - dueNanos < 0) {
+                    return;
+                }
+                dueNanos = host.front().nowNanos() + pauseNanos;
+                var begun = step.get();
                 if (begun != null) {
                     isBusy = true;
                     var _ = begun.whenComplete(this::onEnded);

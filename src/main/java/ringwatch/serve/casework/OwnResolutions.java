@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -18,6 +19,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Rules;
+import ringwatch.cluster.ledger.Approvals;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
@@ -44,6 +46,8 @@ public final class OwnResolutions<T> {
     private final Function<List<T>, CompletableFuture<Read<Found<T>>>> read;
     private final Function<Standing, Ruling> rule;
     private final Set<Long> staying = new HashSet<>();
+    private final List<Precondition> causesOfStaying = new ArrayList<>();
+    private boolean mayEndUnseen;
     private boolean hasFailed;
 
     /** @param rules those that the rule goes by. It fails once others are in force */
@@ -62,14 +66,22 @@ public final class OwnResolutions<T> {
 
     /** False if it broke off, so that all must be tried again. */
     CompletionStage<Boolean> resolve(List<T> transfers) {
-        return new Halving<T>(this::tryOnce, each -> staying.add(positionOf.applyAsLong(each)))
-                .save(transfers)
-                .thenApply(_ -> !hasFailed);
+        return new Halving<T>(this::tryOnce, this::giveUp).save(transfers).thenApply(_ -> !hasFailed);
     }
 
     /** Whether it still waits, and the rule may yet allow it. */
     boolean stays(T transfer) {
         return staying.contains(positionOf.applyAsLong(transfer));
+    }
+
+    /** While this holds, the rule would allow none of those that stay. Empty if no precondition can tell. */
+    Optional<Precondition> stayWhile() {
+        return Optional.of(Precondition.allOf(causesOfStaying)).filter(_ -> !mayEndUnseen);
+    }
+
+    private void giveUp(T transfer) {
+        staying.add(positionOf.applyAsLong(transfer));
+        mayEndUnseen = true;
     }
 
     /** Gives those that must be judged again. */
@@ -92,8 +104,8 @@ public final class OwnResolutions<T> {
         var byPosition = transfers.stream().collect(Collectors.toMap(positionOf::applyAsLong, each -> each));
         var offered = new ArrayList<T>();
         var events = new ArrayList<Event>();
-        var preconditions = new ArrayList<>(
-                List.of(Precondition.at(host.ledger.lastPosition(), new Precondition.Thing.AllRules())));
+        var sameRules = Precondition.at(host.ledger.lastPosition(), new Precondition.Thing.AllRules());
+        var preconditions = new ArrayList<>(List.of(sameRules));
         for (var standing : standings) {
             var transfer = byPosition.get(standing.file().position());
             if (transfer == null) {
@@ -111,6 +123,10 @@ public final class OwnResolutions<T> {
                                 : unchanged.without(Precondition.Thing.Alerts.class));
             } else if (!ruling.equals(new Ruling.Spared(Ruling.Cause.NOT_WAITING))) {
                 staying.add(standing.file().position());
+                // A confirmation elsewhere ends no dispute. A request can end with no write.
+                causesOfStaying.addAll(List.of(sameRules, standing.precondition(Action.Verb.REJECT)));
+                mayEndUnseen |=
+                        standing.requests().stream().anyMatch(each -> each.status() == Approvals.Status.WAITING);
             }
         }
         return events.isEmpty() ? completedFuture(List.of()) : save(offered, events, Precondition.allOf(preconditions));
