@@ -5,12 +5,16 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 import beat
+import casework
+import kafka
+import memory
 import releases
+import rules
 import safety
 import service
 import timing
 from history import History
-from record import BULK, CALM, FRESH, NO_REPLY, NOT_SENT, REVOKED, STAFF, Call, Fault, Json, Kind, Record
+from record import BULK, CALM, FRESH, NO_REPLY, NOT_SENT, REVOKED, STAFF, STALE, Call, Fault, Json, Kind, Record
 
 Lie = Callable[[History], Record]
 
@@ -36,7 +40,7 @@ def _alter(history: History, path: str, victim: Json, **fields: object) -> Recor
 
 def _ring_alerts(history: History) -> list[Json]:
     rings = (alert for alert in history.alerts if (alert["kind"], alert["strength"]) == ("ring", "strong"))
-    return [alert for alert in rings if ":" not in alert["id"]]
+    return [alert for alert in rings if ":" not in alert["id"] and not alert.get("watched")]
 
 
 def _ring_alert(history: History, index: int = 0) -> Json:
@@ -181,6 +185,71 @@ def _one_node_differs(history: History) -> Record:
     return _rewrite(history, "/v1/alerts", lambda call, alert: call.node == 1 and alert.update(made_at="never"))
 
 
+def _alert(history: History, **fields: object) -> Json:
+    return next(alert for alert in history.alerts if fields.items() <= alert.items())
+
+
+def _with_findings(history: History, alert: Json, decision: str, **findings: list[str]) -> Record:
+    """Whether or not the true row is a timeout."""
+    none: Json = {"reasons": [], "weak_reasons": [], "watched_reasons": []}
+    return _alter(history, "/v1/", history.rows[alert["transfer"]], decision=decision, **(none | findings))
+
+
+def _rules_ignored(change: Json) -> Lie:
+    """The rules are shown with this change, of which the rows know nothing."""
+    return lambda history: _rewrite(history, "/v1/rules?", lambda _, shown: shown.update(change))
+
+
+def _for_a_bank(own: Json) -> Lie:
+    return lambda history: _rules_ignored({"banks": {f"{history.record.prefix}NORTH": own}})(history)
+
+
+def _trusted_ring_held(history: History) -> Record:
+    def is_trusted(alert: Json) -> bool:
+        at = history.rows[alert["transfer"]]["position"]
+        return all(history.worlds[1].flagged(account, "trusted", at) for account in alert["accounts"])
+
+    alert = next(alert for alert in history.alerts if alert["kind"] == "ring" and is_trusted(alert))
+    return _with_findings(history, alert, "hold", reasons=["ring"])
+
+
+def _upgrade_that_turned_checks_on(history: History) -> Record:
+    shown = _with_call(history, "/v1/rules?version=0", 200, rules.NEW_CLUSTER)
+    return _alter(
+        History(replace(shown, extras=["upgrade"])), "/v1/", next(iter(history.rows.values())), rules_version=0
+    )
+
+
+def _without_calls(history: History, unheard: Callable[[Call], bool]) -> Record:
+    return replace(history.record, calls=[call for call in history.record.calls if not unheard(call)])
+
+
+def _with_resolution(history: History, id: str) -> Record:
+    """A late check's release of this transfer ends the feed."""
+    release = {"id": id, "position": 2**40, "action": "release", "by": releases.LATE_CHECK}
+    return _with_call(history, "/v1/resolutions", 200, {"items": [*history.resolutions.items, release], "next": "x"})
+
+
+def _release_of_a_mules_payment(history: History) -> Record:
+    legs = history.worlds[0].legs.values()
+    leg = next(leg for leg in legs if all(world.flagged(leg.payer, "mule", 2**40) for world in history.worlds))
+    return _with_resolution(history, leg.id)
+
+
+def _release_of_a_rings_leg(history: History) -> Record:
+    alert = _ring_alert(history)
+    return _with_resolution(history, next(id for id in alert["transfers"] if id != alert["transfer"]))
+
+
+def _topic(name: str, change: Callable[[list[Json]], list[Json]]) -> Lie:
+    def lie(history: History) -> Record:
+        ((true, topic),) = history.replies(f"/kafka/topic/{name}")
+        false = true._replace(reply=json.dumps({"items": change(topic["items"])}))
+        return replace(history.record, calls=[false if call is true else call for call in history.record.calls])
+
+    return lie
+
+
 REFUSED = Call(0, "/v1/transfers", "{}", 0, 0, 429, "")
 STAFF_REFUSED = REFUSED._replace(path="/v1/flags", sender=STAFF)
 UNREADABLE = Call(0, "/v1/alerts?limit=1", "", 0, 0, 503, "")
@@ -256,6 +325,48 @@ MORE_LIES: dict[safety.Check, list[Lie]] = {
     safety.two_nodes_down_stop_nothing: [_only_the_beat(200, 2)],
     timing.failover_is_quick: [_only_the_beat(*end) for end in ((200, 2), (202, 2), (NO_REPLY, 15), (429, 0.001))],
 }
+LIES |= {
+    casework.a_row_has_the_rules_of_its_position: lambda h: _alter(h, "/v1/", [*h.rows.values()][-1], rules_version=0),
+    casework.a_report_raises_one_alert: lambda h: _alter(h, "/v1/alerts", _alert(h, kind="report"), kind="other"),
+    casework.a_resolution_is_final_and_was_asked_for: lambda h: _with_resolution(
+        h, next(id for id, row in h.rows.items() if row["decision"] == "approve")
+    ),
+    casework.nothing_is_released_over_an_objection: _release_of_a_mules_payment,
+    casework.no_change_undoes_an_unseen_one: _during("outage", [], 1, REFUSED._replace(sender=STALE, status=200)),
+    casework.every_kind_of_casework_was_seen: lambda h: replace(h.record, calls=[]),
+    kafka.the_bridge_replies_once_to_each_record: _topic("replies", lambda records: records + records[:1]),
+    kafka.the_export_has_every_item_once: _topic("alerts", lambda records: records + records[:1]),
+    memory.no_node_passes_its_memory: lambda h: _with_call(h, "/memory", 200, {"peak": 2, "limit": 1}),
+    memory.an_import_that_succeeds_has_saved_its_rows: lambda h: _with_call(h, "/imported/7", 404, {}),
+}
+# These need the record of a wide run.
+WIDE_LIES: dict[safety.Check, list[Lie]] = {
+    safety.decisions_are_right: [
+        lambda h: _with_findings(h, _alert(h, kind="reported"), "approve"),
+        lambda h: _with_findings(h, _alert(h, kind="ring", watched=True), "hold", reasons=["ring"]),
+        lambda h: _without_calls(h, lambda call: call.path.endswith("/report")),
+        _trusted_ring_held,
+        _rules_ignored({"actions": rules.UPGRADED["actions"]}),
+        _rules_ignored({"min_amounts": {"ring": "9000000"}}),
+        _for_a_bank({"actions": dict.fromkeys(rules.USUAL, "watch")}),
+        _for_a_bank({"min_amounts": dict.fromkeys(rules.USUAL, "9000000")}),
+    ],
+    safety.one_alert_for_each_reason: [lambda h: _alter(h, "/v1/alerts", _alert(h, watched=True), watched=False)],
+    safety.evidence_is_true: [
+        lambda h: _alter(h, "/v1/alerts", alert := _alert(h, kind="reported"), transfers=[alert["transfer"]])
+    ],
+    casework.a_row_has_the_rules_of_its_position: [
+        _rules_ignored({"min_amounts": {"ring": "9000000"}}),
+        _upgrade_that_turned_checks_on,
+    ],
+    casework.a_resolution_is_final_and_was_asked_for: [
+        lambda h: _rewrite(h, "/v1/resolutions", lambda _, item: item.update(position=0)),
+        lambda h: _with_resolution(h, next(item["id"] for item in h.resolutions.items if item["id"] in h.rows)),
+    ],
+    casework.nothing_is_released_over_an_objection: [_release_of_a_rings_leg],
+    kafka.the_bridge_replies_once_to_each_record: [_topic("replies", lambda records: records[1:])],
+    kafka.the_export_has_every_item_once: [_topic("decisions", lambda records: records[1:])],
+}
 
 
 def lacks(history: History) -> Iterator[str]:
@@ -268,5 +379,10 @@ def lacks(history: History) -> Iterator[str]:
 
 
 def is_caught(check: safety.Check, history: History) -> bool:
-    lies = [LIES[check], *MORE_LIES.get(check, [])]
-    return all(set(check(History(lie(history)))) - set(check(history)) for lie in lies)
+    lies = [
+        LIES[check],
+        *MORE_LIES.get(check, []),
+        *(WIDE_LIES.get(check, []) if "wide" in history.record.extras else []),
+    ]
+    true_findings = set(check(history))
+    return all(any(found not in true_findings for found in check(History(lie(history)))) for lie in lies)

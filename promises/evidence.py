@@ -18,7 +18,7 @@ def _is_strong(alert: Json, world: World) -> bool:
         return grader.is_strong_ring(cited)
     if alert["kind"] == "high_risk_flow":
         return grader.is_strong_chain(cited[-2])
-    if alert["kind"] == "from_mule":
+    if alert["kind"] in ("from_mule", "reported", "report"):
         return True
     if alert["kind"] == "pass_through":
         return {*cited} in Passing(world, grader.judged).strong_proofs()
@@ -38,6 +38,11 @@ def _proves_reason(alert: Json, world: World) -> bool:
     if alert["kind"] == "from_mule":
         path = ([judged.payee, judged.payer], [judged]) if judged.payer != judged.payee else ([judged.payer], [])
         return (accounts, cited) == path and world.flagged(judged.payer, "mule", judged.position)
+    if alert["kind"] == "report":
+        return (accounts[-1], cited) == (judged.payee, [judged])
+    if alert["kind"] == "reported":
+        standing = {report["transfer"] for report in world.standing_reports(judged.payee, judged.position)}
+        return accounts == [judged.payee] and len(cited) in (1, 2) and {*alert["transfers"]} <= standing
     if alert["kind"] == "pass_through":
         return accounts == [judged.payer, judged.payee] and any(p <= {*cited} for p in Passing(world, judged).proofs())
     if judged not in cited or len(cited) > MOST_LEGS or not all(b.follows(a) for a, b in pairwise(cited)):

@@ -4,15 +4,16 @@ import json
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
-from functools import cached_property, lru_cache
+from functools import cache, cached_property, lru_cache
 from itertools import accumulate
 from typing import NamedTuple
 from urllib.parse import parse_qs, unquote, urlsplit
 
 import beat
+import rules
 from bank import answers
 from judge import Change, World, leg_of
-from record import BULK, CALM, FRESH, HARD, NOT_SENT, REVOKED, STAFF, Call, Json, Record
+from record import BULK, CALM, DESK, FRESH, HARD, NOT_SENT, REVOKED, STAFF, STALE, Call, Json, Record
 
 ROW_FIELDS = ("id", "position", "decision", "reasons", "weak_reasons", "decided_at", "rules_version")
 FLOOD_LINES = 100
@@ -75,7 +76,8 @@ class Feed:
         self.pages.append(Page(call, start, end))
 
     def _stable(self, item: Json) -> object:
-        return item[self._stable_field] if self._stable_field else item
+        """The last release's nodes leave out a field that is empty until the upgrade is finished."""
+        return item[self._stable_field] if self._stable_field else {"watched_reasons": []} | item
 
 
 class HighWater:
@@ -98,6 +100,12 @@ class History:
         self.lookups: list[Attempt] = []
         self.feeds = {"decisions": Feed(), "alerts": Feed(), "cases": Feed(stable_field="id")}
         self.resolutions = Feed()
+        # The desk's calls that were not refused outright: by the transfer, and by `transfers` or `cases` and an id.
+        self.reports: dict[str, list[Call]] = {}
+        self.actions: dict[tuple[str, str], list[Call]] = {}
+        self.rule_changes: list[Call] = []
+        self.rules_shown: dict[int, Json] = {}
+        self.first_rules = rules.UPGRADED if "upgrade" in record.extras else rules.NEW_CLUSTER
         for call in record.calls:
             self._sort(call)
         self.rows = {row["id"]: row for row in self.own("decisions", "id")}
@@ -158,10 +166,28 @@ class History:
     def positions(self) -> HighWater:
         return HighWater([(a.call.ended, a.answer["position"]) for a in self.writes() if a.acknowledged])
 
+    def last_sent_below(self, position: int) -> float:
+        """A time before which nothing can have been saved at this position."""
+        return self._first_sendings.before(position) / 10**6
+
+    @cached_property
+    def _first_sendings(self) -> HighWater:
+        sent = {id: min(a.call.began for a in self.attempts[id]) for id in self.rows if self.content(id)}
+        return HighWater([(self.rows[id]["position"], round(began * 10**6)) for id, began in sent.items()])
+
     @cached_property
     def worlds(self) -> tuple[World, World]:
         """A reference row whose reply was lost has no known position. One world has it earliest, the other latest."""
-        legs = [leg_of(sent, row["position"]) for id, row in self.rows.items() if (sent := self.content(id))]
+
+        @cache
+        def rules_of(version: int, bank: str) -> rules.Rules:
+            return rules.Rules(self.rules_shown.get(version, self.first_rules), bank)
+
+        legs = [
+            leg_of(sent, row["position"], rules_of(row["rules_version"], id.rpartition(":")[0]))
+            for id, row in self.rows.items()
+            if (sent := self.content(id))
+        ]
         earliest, latest = [], []
         for tries in self.references.values():
             first, last = tries[0], tries[-1]
@@ -169,13 +195,32 @@ class History:
                 latest.append(Change(last.answer["position"], last.call.path, last.sent))
             position = first.answer["position"] if first.acknowledged else self.positions.before(first.call.began) + 0.5
             earliest.append(Change(position, first.call.path, first.sent))
+        for calls, deed in self._deeds_on_payees():
+            earliest.append(Change(self.positions.before(calls[0].began) + 0.5, "/v1/cases", deed))
+            latest += [Change(call.told, "/v1/cases", deed) for call in calls if call.status == 200][:1]
         return World(legs, earliest, self.record.spokes), World(legs, latest, self.record.spokes)
+
+    def _deeds_on_payees(self) -> Iterator[tuple[list[Call], Json]]:
+        """Reports, and the closings of their cases. An answer tells only a position that the report is not above."""
+        payees: Json = {}
+        for id, calls in self.reports.items():
+            payee, bank = (self.content(id) or {}).get("payee"), calls[0].sender
+            payees |= {json.loads(call.reply)["case"]: payee for call in calls if call.status == 200}
+            yield (
+                calls,
+                {"action": "report", "payee": payee, "transfer": id, "bank": None if bank.endswith(DESK) else bank},
+            )
+        for case, payee in payees.items():
+            if calls := self.actions.get(("cases", case), []):
+                yield calls, {"action": json.loads(calls[0].sent)["action"], "payee": payee}
 
     def _sort(self, call: Call) -> None:
         route = urlsplit(call.path).path.split("/")[2:]
-        if call.sender.endswith((STAFF, FRESH, REVOKED)):
+        if call.sender.endswith((STAFF, FRESH, REVOKED, STALE)):
             return
-        if call.sent and call.status not in (NOT_SENT, 429):
+        if call.sender.endswith(DESK) or route[2:] == ["report"]:
+            self._sort_deed(call, route)
+        elif call.sent and call.status not in (NOT_SENT, 429):
             for sent, answer in zip(_lines(call.sent), answers(call), strict=False):
                 if call.sender:
                     sent, answer = _as_the_hub_knows(sent, call.sender), _as_the_hub_knows(answer, call.sender)
@@ -190,6 +235,19 @@ class History:
             self.feeds[route[0]].add(call)
         elif route == ["resolutions"] and call.status == 200:
             self.resolutions.add(call)
+        elif route == ["rules"] and call.status == 200:
+            self.rules_shown[int(call.path.partition("?version=")[2])] = json.loads(call.reply)
+
+    def _sort_deed(self, call: Call, route: list[str]) -> None:
+        if not call.sent or call.status in (NOT_SENT, 429, 503):
+            return
+        if route == ["rules"]:
+            self.rule_changes.append(call)
+        elif route[2] == "report":
+            bank = "" if call.sender.endswith(DESK) else f"{call.sender}:"
+            self.reports.setdefault(bank + unquote(route[1]), []).append(call)
+        else:
+            self.actions.setdefault((route[0], unquote(route[1])), []).append(call)
 
 
 def _as_the_hub_knows(line: Json, bank: str) -> Json:
@@ -206,7 +264,7 @@ def _lines(body: str) -> list[Json]:
 
 
 def row_of(answer: Json) -> Json:
-    return {field: answer.get(field) for field in ROW_FIELDS}
+    return {field: answer.get(field) for field in ROW_FIELDS} | {"watched_reasons": answer.get("watched_reasons", [])}
 
 
 def describe(call: Call) -> str:

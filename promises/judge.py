@@ -8,9 +8,10 @@ from decimal import Decimal
 from typing import NamedTuple
 
 from record import Json, Spokes
+from rules import Rules
 
 MOST_LEGS = 8
-REASONS = ("ring", "mule", "near_mule", "high_risk_flow", "from_mule")
+REASONS = ("ring", "mule", "near_mule", "high_risk_flow", "from_mule", "reported")
 
 
 class Leg(NamedTuple):
@@ -21,6 +22,7 @@ class Leg(NamedTuple):
     amount: Decimal
     time: int
     payee_country: str | None
+    rules: Rules
 
     def follows(self, earlier: "Leg") -> bool:
         in_band = 4 * earlier.amount <= 5 * self.amount and self.amount <= earlier.amount
@@ -37,17 +39,11 @@ def micros(time: str) -> int:
     return (datetime.fromisoformat(time) - datetime.fromisoformat("1970-01-01T00:00Z")) // timedelta(microseconds=1)
 
 
-def leg_of(sent: Json, position: int) -> Leg:
+def leg_of(sent: Json, position: int, rules: Rules) -> Leg:
     """Stamps rise with position and no story mixes them with given times, so the position stands in for a stamp."""
     time = micros(sent["time"]) if "time" in sent else position
     amount = Decimal(sent["amount"])
-    return Leg(sent["id"], position, sent["payer"], sent["payee"], amount, time, sent.get("payee_country"))
-
-
-def decision_for(reasons: list[str]) -> str:
-    if "timeout" not in reasons and {"ring", "mule", "from_mule"} & {*reasons}:
-        return "hold"
-    return "review" if reasons else "approve"
+    return Leg(sent["id"], position, sent["payer"], sent["payee"], amount, time, sent.get("payee_country"), rules)
 
 
 class World:
@@ -74,11 +70,22 @@ class World:
             any(self.paths_to_mules(leg.payee, leg.position)),
             leg.payer != leg.payee and self.pays_high_risk(leg) and bool(self.extensions([leg], leg.position)),
             self.flagged(leg.payer, "mule", leg.position),
+            self._is_reported(leg.payee, leg.position),
         )
         return [reason for reason, found in zip(REASONS, holds, strict=True) if found]
 
     def flagged(self, subject: str, flag: str, at: int) -> bool:
         return bool(self._row((flag, subject), at))
+
+    def standing_reports(self, payee: str, at: int) -> list[Json]:
+        """Since the last false alarm. Those of staff, and those that were then confirmed, have no `bank`."""
+        reports: list[Json] = []
+        for deed in (change.row for change in self._versions.get(("case", payee), []) if change.position <= at):
+            if deed["action"] == "report":
+                reports.append(deed)
+            else:
+                reports = [report | {"bank": None} for report in reports if deed["action"] == "confirm"]
+        return reports
 
     def extensions(self, chain: list[Leg], at: int) -> list[Leg]:
         """The legs that could stand before a chain and keep its accounts distinct."""
@@ -126,6 +133,11 @@ class World:
             paths = [[payee, near], *([payee, near, far] for far in beyond)]
             yield from (path for path in paths if self.flagged(path[-1], "mule", at))
 
+    def _is_reported(self, payee: str, at: int) -> bool:
+        banks = {report["bank"] for report in self.standing_reports(payee, at)}
+        enough = len(banks) >= 2 or bool(banks & {None, self._row(("account", payee), at).get("bank")})
+        return enough and not self.flagged(payee, "exempt", at)
+
     def _closings(self, path: list[Leg], at: int) -> Iterator[list[Leg]]:
         end = path[-1].payee
         if end == path[0].payer and len(path) >= 3:
@@ -158,6 +170,8 @@ class World:
         row = change.row
         if change.path == "/v1/flags":
             return row["flag"], row["subject"]
+        if change.path == "/v1/cases":
+            return "case", row["payee"]
         if change.path == "/v1/high-risk":
             return "high-risk", row["country"]
         if change.path == "/v1/accounts":

@@ -16,6 +16,7 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import Any
 
 import distance
 import harm
@@ -49,7 +50,7 @@ def call(target: Target, node: int, path: str, body: Json | None = None, after: 
     )
     try:
         with direct.open(request, timeout=2) as reply:
-            return reply.status, dict(json.load(reply))
+            return reply.status, {"text": reply.read().decode()} if path == "/metrics" else dict(json.load(reply))
     except urllib.error.HTTPError as error:
         return error.code, {}
     except OSError:
@@ -58,20 +59,31 @@ def call(target: Target, node: int, path: str, body: Json | None = None, after: 
 
 class Machines:
     def __init__(
-        self, launcher: Path, folder: Path, count: int, options: list[str], gentle: bool, sites: int = 0
+        self,
+        launcher: Path,
+        folder: Path,
+        count: int,
+        options: list[str],
+        gentle: bool,
+        sites: int = 0,
+        founder: Path | None = None,
     ) -> None:
-        """With sites, node I is in site I mod their number."""
+        """With sites, node I is in site I mod their number. Another release may found and run the cluster."""
         self.nodes = list(range(count))
         self.sites = [self.nodes[site::sites] for site in range(sites)]
         # Nodes that ended by themselves, with their exit status. They are started again, as the systemd unit would.
         self.exits: list[tuple[int, int]] = []
-        self.launcher, self._folder, self._gentle = launcher, folder, gentle
+        self.launcher, self._folder, self._gentle = founder or launcher, folder, gentle
+        self.launchers = dict.fromkeys(self.nodes, self.launcher)
+        # Programs that run beside the nodes, by name.
+        self.beside: dict[str, subprocess.Popen[bytes]] = {}
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self._cuts: list[str] = []
         self._line: subprocess.Popen[bytes] | None = None
         # More variables for a node's next start.
         self.environments: dict[int, dict[str, str]] = {}
         self.found("cluster", options)
+        self.launcher = launcher
         shell("ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
         self._networks = [_plug_in(node) for node in self.nodes]
         # The last three disks can be filled.
@@ -103,12 +115,30 @@ class Machines:
     def start(self, *nodes: int) -> None:
         for node in nodes:
             enter = ["nsenter", "--net", "--target", str(self._networks[node].pid)]
-            run = [str(self.launcher), "node", f"--dir={self.cluster}", f"--id={node}", f"--data={self.data(node)}"]
+            run = [
+                str(self.launchers[node]),
+                "node",
+                f"--dir={self.cluster}",
+                f"--id={node}",
+                f"--data={self.data(node)}",
+            ]
             env = self.share() | self.environments.get(node, {})
             with self.log(node).open("ab") as log:
                 self._running[node] = subprocess.Popen(
                     enter + run, stdout=log, stderr=log, env=env, start_new_session=True
                 )
+
+    def start_beside(self, name: str, command: Any) -> None:
+        env = {"RINGWATCH_JAVA_OPTS": "-Xmx512m -XX:TieredStopAtLevel=1"} | os.environ
+        with (self._folder / f"{name}.log").open("ab") as log:
+            self.beside[name] = subprocess.Popen(command, stdout=log, stderr=log, env=env, start_new_session=True)
+
+    def kill_beside(self, name: str) -> Any:
+        """Returns its command."""
+        process = self.beside.pop(name)
+        process.kill()
+        process.wait()
+        return process.args
 
     def command(self, *words: str | Path, seconds: float = 300) -> None:
         """Runs one of the operator's commands, on this cluster unless the words name a folder."""
@@ -193,6 +223,11 @@ class Machines:
         """Empty if the node gives no good answer."""
         return self.call(node, path, body)[1]
 
+    def metric(self, node: int, name: str) -> float:
+        """The sum of its series, or 0 if the node gives no good answer."""
+        lines = self.ask(node, "/metrics").get("text", "").splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
+
     def call(self, node: int, path: str, body: Json | None = None, after: int | None = None) -> tuple[int, Json]:
         return call(self.target, node, path, body, after)
 
@@ -216,6 +251,9 @@ class Machines:
                 if process.poll() is not None:
                     self.exits.append((node, process.returncode))
                     self.start(node)
+            for name, process in self.beside.items():
+                if process.poll() is not None:
+                    raise Stuck(f"the {name} ended with status {process.returncode}")
             time.sleep(0.2)
 
     def let_pass(self, seconds: float) -> None:
@@ -227,6 +265,8 @@ class Machines:
 
     def close(self) -> None:
         self.kill(*self._running)
+        for name in list(self.beside):
+            self.kill_beside(name)
         if self._line:
             self._line.kill()
             self._line.wait()

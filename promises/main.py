@@ -10,18 +10,22 @@ import sys
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import archive
+import broker
 import burdens
 import crush
+import memory
 import parts
 import recorder
 import retention
 import scenarios
 import timetable
+import upgrade
 import upkeep
 from machines import CORES, Machines
+from record import Extra
 from suite import Ending, Load, Report, Suite
 
 
@@ -31,6 +35,7 @@ class Plan(NamedTuple):
     settings: Sequence[str] = ()
     sites: int = 0
     ending: Ending | None = None
+    extras: Sequence[Extra] = ()
 
 
 FORGETTING = Ending("a retention forgets in time and on every node", retention.forgets_in_time_and_on_every_node)
@@ -40,6 +45,10 @@ PLANS = {
     "rebuild": [Plan(7, scenarios.REBUILD, ["--rebuild-after=PT20S"], ending=FORGETTING)],
     "sites": [Plan(6, scenarios.SITES, sites=3, ending=LOSING_ALL)],
     "upkeep": [Plan(5, parts.PLAN)],
+    "five": [Plan(5, scenarios.FIVE + broker.FAULTS, extras=["wide", "kafka"])],
+    "nine": [Plan(9, scenarios.NINE + broker.FAULTS[:1], sites=3, extras=["wide", "kafka"])],
+    "memory": [Plan(5, memory.FAULTS, extras=["wide", "memory"])],
+    "upgrade": [Plan(5, upgrade.FAULTS, extras=["wide", "upgrade"])],
 }
 PLANS["long"] = [Plan(5, scenarios.LONG), *PLANS["rebuild"], *PLANS["sites"]]
 NEEDS = dict.fromkeys(["record", "flood", "hubs", "hard"], "dir record") | {
@@ -72,6 +81,8 @@ def parse() -> argparse.Namespace:
     add("--dir", type=Path, help="the folder of a running cluster")
     add("--seconds", type=float, default=60, help="for how long clients run (default: 60)")
     add("--no-beat", action="store_true", help="record: send only the stories, whose lulls then count as pauses")
+    add("--extra", action="append", default=[], choices=get_args(Extra), help="record: `wide` adds casework and rules")
+    add("--gentle", action="store_true", help=f"as with under {STRICT_CORES} cores; for cores that are shared")
     add("--prefix", default=f"R{random.getrandbits(32):X}", type=str.upper, help="starts every id")
     add("--banks", type=int, default=0, help="flood: how many banks share it (default: the stories' token sends it)")
     add("--size", choices=burdens.GROUPS, default="small", help="hubs, hard: which import to use (default: small)")
@@ -93,11 +104,11 @@ def parse() -> argparse.Namespace:
 def run_plans(options: argparse.Namespace, report: Report) -> None:
     root = (options.record or Path(tempfile.mkdtemp(prefix="ringwatch-promises-"))).resolve()
     print(f"Records and node logs are in {root}", flush=True)
-    gentle = CORES < STRICT_CORES and not options.timed
+    gentle = (options.gentle or CORES < STRICT_CORES) and not options.timed
     rate = options.rate or (CORES if gentle else RATE)
     load = Load(options.seed, rate, rate if gentle else max(rate, CALM_RATE), gentle, options.timed)
     if gentle:
-        print(f"With under {STRICT_CORES} cores the load is lighter, and faults are held until decisions flow")
+        print("With few or shared cores the load is lighter, and faults are held until decisions flow")
     if options.command == "calm":
         root.mkdir(parents=True, exist_ok=True)
         Suite(Machines(options.launcher, root, 5, [], gentle), root, report, load).judge_time()
@@ -105,10 +116,11 @@ def run_plans(options: argparse.Namespace, report: Report) -> None:
         if chosen := [scenario for scenario in plan.faults if options.only.search(scenario.name)]:
             folder = root / f"{plan.nodes}-nodes"
             folder.mkdir(parents=True)
-            machines = Machines(options.launcher, folder, plan.nodes, list(plan.settings), gentle, plan.sites)
+            founder = upgrade.EARLIER if "upgrade" in plan.extras else None
+            machines = Machines(options.launcher, folder, plan.nodes, list(plan.settings), gentle, plan.sites, founder)
             if machines.sites:
                 machines.move_sites_apart(SITES_ROUND_TRIP_MS)
-            Suite(machines, folder, report, load).run(chosen, plan.ending)
+            Suite(machines, folder, report, load._replace(extras=plan.extras)).run(chosen, plan.ending)
     for story in upkeep.STORIES if options.command == "upkeep" else []:
         if options.only.search(story.name):
             report.add(story.name, upkeep.play(story, options.launcher, root, gentle))
@@ -123,7 +135,7 @@ def main() -> int:
     report = Report(options.timed)
     match options.command:
         case "record":
-            load = options.seed, options.rate or RATE, options.seconds, not options.no_beat
+            load = options.seed, options.rate or RATE, options.seconds, not options.no_beat, options.extra
             asyncio.run(recorder.record(options.dir, options.record, options.prefix, *load))
         case "flood":
             crush.flood(options.dir, options.record, options.prefix, options.seconds, options.banks)

@@ -12,6 +12,8 @@ Json = dict[str, Any]
 # For each hub, its imported transfers as pairs of microseconds and cents.
 Spokes = dict[str, list[list[int]]]
 Kind = Literal["restart", "tolerated", "degraded", "outage", "overload"]
+# What a run has beyond the stories. A wide one has further banks, casework and changing rules.
+Extra = Literal["wide", "kafka", "memory", "upgrade"]
 
 FORMAT = 1
 OWES_SERVICE = ("restart", "tolerated", "degraded")
@@ -19,6 +21,8 @@ OWES_SERVICE = ("restart", "tolerated", "degraded")
 CALM, HARD, STAFF = "CALM", "HARD", "STAFF"
 # A bank whose requests are long enough to be paced, and a token just after it was made and just after it was revoked.
 BULK, FRESH, REVOKED = "BULK", "FRESH", "REVOKED"
+# Whoever works cases or changes the rules in a wide run, and an admin whose changes come too late.
+DESK, STALE = "DESK", "STALE"
 NOT_SENT = -1
 NO_REPLY = 0
 
@@ -73,6 +77,7 @@ class Record:
     calls: list[Call]
     faults: list[Fault]
     spokes: Spokes
+    extras: Sequence[Extra]
 
 
 class CallLog:
@@ -88,8 +93,8 @@ class CallLog:
         self._file.close()
 
 
-def write_summary(folder: Path, prefix: str, nodes: int, swept_from: float) -> None:
-    summary = {"format": FORMAT, "prefix": prefix, "nodes": nodes, "swept_from": swept_from}
+def write_summary(folder: Path, prefix: str, nodes: int, swept_from: float, extras: Sequence[Extra]) -> None:
+    summary = {"format": FORMAT, "prefix": prefix, "nodes": nodes, "swept_from": swept_from, "extras": extras}
     (folder / "run.json").write_text(json.dumps(summary | {"unix_offset": time.time() - time.monotonic()}))
 
 
@@ -121,4 +126,5 @@ def load(folder: Path) -> Record:
             faults.append(Fault(**fault))
     files = (json.loads(file.read_text()) for file in folder.glob("*.spokes.json"))
     spokes = {hub: sorted(pairs) for hubs in files for hub, pairs in hubs.items()}
-    return Record(run["prefix"], run["nodes"], run["swept_from"], sorted(calls, key=lambda c: c.ended), faults, spokes)
+    calls.sort(key=lambda call: call.ended)
+    return Record(run["prefix"], run["nodes"], run["swept_from"], calls, faults, spokes, run.get("extras", []))

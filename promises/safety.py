@@ -11,9 +11,9 @@ import releases
 from bank import answers
 from evidence import is_sound
 from history import HighWater, History, describe, row_of
-from judge import decision_for, micros
-from record import FRESH, NO_REPLY, NOT_SENT, OWES_SERVICE, REVOKED, STAFF, Call, Fault, Json
-from strength import Grader
+from judge import micros
+from record import DESK, FRESH, NO_REPLY, NOT_SENT, OWES_SERVICE, REVOKED, STAFF, STALE, Call, Fault, Json
+from strength import Findings, Grader
 
 Check = Callable[[History], Iterator[str]]
 
@@ -131,25 +131,29 @@ def stamps_rise_with_position(history: History) -> Iterator[str]:
 def decisions_are_right(history: History) -> Iterator[str]:
     for id, leg in history.worlds[0].legs.items():
         row, truths = history.rows[id], [Grader(world, leg).findings() for world in history.worlds]
-        given, weak = row["reasons"], row["weak_reasons"]
-        fits = (given, weak) in truths or (
-            "timeout" in given
-            and any({*given} <= {*truth[0], "timeout"} and {*weak} <= {*truth[1]} for truth in truths)
+        given = Findings.of(row)
+        fits = given in truths or (
+            "timeout" in given.reasons
+            and any(
+                all({*some} <= {*due, "timeout"} for some, due in zip(given, truth, strict=True)) for truth in truths
+            )
         )
-        if not fits or row["decision"] != decision_for(given) or row.get("watched_reasons"):
-            yield f"{history.content(id)} got {row}, but the strong and the weak reasons are {truths[1]}"
+        if not fits or row["decision"] != leg.rules.decision_for(given.reasons):
+            yield f"{history.content(id)} got {row}, not {truths[1]} under {vars(leg.rules)}"
 
 
 def one_alert_for_each_reason(history: History) -> Iterator[str]:
     raised = defaultdict(list)
     for alert in history.alerts:
-        raised[alert["transfer"]].append((alert["kind"], alert["strength"]))
+        if alert["kind"] != "report" or alert["transfer"] not in history.reports:
+            raised[alert["transfer"]].append((alert["kind"], alert["strength"], alert.get("watched", False)))
         if alert["transfer"] not in history.rows or alert["id"] != f"{alert['transfer']}/{alert['kind']}":
             yield f"{alert} belongs to no saved transfer"
     for id, leg in history.worlds[0].legs.items():
-        given = history.rows[id]["reasons"], history.rows[id]["weak_reasons"]
+        given = Findings.of(history.rows[id])
         truths = [Grader(world, leg).findings() for world in history.worlds] if "timeout" in given[0] else [given]
-        due = ([(kind, "strong") for kind in strong] + [(kind, "weak") for kind in weak] for strong, weak in truths)
+        grades = ("strong", False), ("weak", False), ("strong", True)
+        due = ([(kind, *grade) for kinds, grade in zip(t, grades, strict=True) for kind in kinds] for t in truths)
         if sorted(raised[id]) not in map(sorted, due):
             yield f"{history.rows[id]} raised {raised[id]}, not {truths[-1]}"
 
@@ -187,7 +191,7 @@ def one_case_for_each_key(history: History) -> Iterator[str]:
             yield f"{alert} should have a case exactly if it is strong"
         if "case" not in alert:
             continue
-        kind, accounts = alert["kind"].removeprefix("near_").removeprefix("from_"), alert["accounts"]
+        kind, accounts = alert["kind"].removeprefix("near_").removeprefix("from_").removesuffix("ed"), alert["accounts"]
         key = {"ring": sorted(accounts), "pass_through": accounts[:1]}.get(kind, accounts[-1:])
         cases_of[kind, *key].add(alert["case"])
         gathered[alert["case"]].append(alert["id"])
@@ -261,7 +265,8 @@ def statuses_are_the_documented_ones(history: History) -> Iterator[str]:
         allowed = (200, 202, 400, 409, 429, 503, 504) if writes else (200, 202, 404, 503)
         unknown_account = call.status == 404 and call.path.endswith("/actions")
         revoked = call.status == 401 and call.sender.endswith(REVOKED)
-        if call.status not in (NOT_SENT, NO_REPLY, *allowed) and not unknown_account and not revoked:
+        stale = call.status in (412, 428) and call.sender.endswith((DESK, STALE))
+        if call.status not in (NOT_SENT, NO_REPLY, *allowed) and not (unknown_account or revoked or stale):
             yield f"{describe(call)}: {call.reply}"
         elif call.sent and call.status == 200 and len(answers(call)) != len(call.sent.splitlines()):
             yield f"{describe(call)} did not answer each line once"

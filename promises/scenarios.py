@@ -374,6 +374,23 @@ SITES = [
     Scenario("a surge while a site is cut off", "overload", "follower site", surge_without),
 ]
 
+# Each kind of fault once, for a wide run.
+FIVE = [
+    *SHORT[1:5],
+    *SHORT[7:10],
+    *SHORT[11:],
+]
+
+# For three sites of three nodes, and a wide run.
+NINE = [
+    *SITES[:3],
+    SHORT[8],
+    Scenario("freeze the leader and a follower", "tolerated", "leader follower", freeze),
+    _swapped("the leader's site is killed, and comes back empty", "leader site", "empty empty empty"),
+    SITES[4],
+    _swapped("kill all; an old disk and an empty one", "leader follower all", "old empty"),
+]
+
 # For seven nodes that rebuild after 20 s.
 REBUILD = [
     Scenario(

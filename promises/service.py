@@ -1,11 +1,12 @@
 """The promises that nobody is refused without cause, and that trouble ends. They need a machine to themselves."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from bank import answers
-from history import Attempt, HighWater, History, describe
+from history import Attempt, History, describe
 from record import CALM, HARD, NO_REPLY, OWES_SERVICE, STAFF, Call, Fault
 from safety import DEADLINE_SECONDS, Check, stalled_transfers
 
@@ -66,13 +67,11 @@ def a_transfer_saved_late_times_out(history: History) -> Iterator[str]:
 
     It counts as read once its node has answered a later call. A flooded node may leave one socket unread for longer.
     """
-    sent = {id: min(a.call.began for a in history.attempts[id]) for id in history.rows if history.content(id)}
-    latest = HighWater([(history.rows[id]["position"], round(began * 10**6)) for id, began in sent.items()])
     read_by = _first_reply_since(history)
     floods = [fault for fault in history.record.faults if fault.kind == "overload"]
-    for id in (id for id in sent if not history.attempts[id][0].is_paced):
+    for id in (id for id in history.rows if history.content(id) and not history.attempts[id][0].is_paced):
         row, calls = history.rows[id], [attempt.call for attempt in history.may_have_saved(id)]
-        waited = latest.before(row["position"]) / 10**6 - max(map(read_by, calls))
+        waited = history.last_sent_below(row["position"]) - max(map(read_by, calls))
         if "timeout" not in row["reasons"] and waited > DEADLINE_SECONDS + READING_SECONDS:
             if not any(flood.overlaps(call) for flood in floods for call in calls):
                 yield f"{row} was saved at least {waited:.3f} s after {describe(calls[-1])} was read"
@@ -101,7 +100,7 @@ CHECKS: list[Check] = [
 def _first_reply_since(history: History) -> Callable[[Call], float]:
     """When a call's node first answered one that began no earlier."""
     first: dict[tuple[int, float], float] = {}
-    soonest = dict.fromkeys(range(history.record.nodes), math.inf)
+    soonest = defaultdict[int, float](lambda: math.inf)
     for call in sorted(history.record.calls, key=lambda call: -call.began):
         if call.status > 0:
             soonest[call.node] = min(soonest[call.node], call.ended)

@@ -1,4 +1,4 @@
-"""Which findings are strong under a new cluster's rules, by brute force. No story rejects a transfer."""
+"""Which findings are strong by brute force. No story rejects a transfer that bears on another."""
 
 from collections.abc import Iterator
 from decimal import Decimal
@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from judge import Leg, World
 from passing import Passing
+from record import Json
 
 HOUR = 3600 * 10**6
 BUSY_LIMIT = 5
@@ -14,22 +15,37 @@ BUSY_WINDOW = 90 * 24 * HOUR
 RECENT_WINDOW = 7 * 24 * HOUR
 MULE_MONEY = Decimal(1000)
 MOST_HOLDERS = 10
-LARGE_RING = Decimal(500)
 RIVAL_LIMIT = 10
 
 Step = Leg | str
+
+
+class Findings(NamedTuple):
+    """Named as in a row. The watched ones are strong too."""
+
+    reasons: list[str]
+    weak_reasons: list[str]
+    watched_reasons: list[str]
+
+    @staticmethod
+    def of(row: Json) -> "Findings":
+        return Findings(row["reasons"], row["weak_reasons"], row.get("watched_reasons", []))
 
 
 class Grader(NamedTuple):
     world: World
     judged: Leg
 
-    def findings(self) -> tuple[list[str], list[str]]:
-        """The strong reasons and the weak ones."""
-        reasons = self.world.reasons(self.judged)
+    def findings(self) -> Findings:
+        reasons, rules = self.world.reasons(self.judged), self.judged.rules
         reasons += ["pass_through"] if any(Passing(self.world, self.judged).proofs()) else []
-        strong = [reason for reason in reasons if self._is_strong(reason)]
-        return strong, [reason for reason in reasons if reason not in strong]
+        found = Findings([], [], [])
+        for reason in (reason for reason in reasons if rules.actions[reason] != "off"):
+            if self.judged.amount < rules.floors.get(reason, 0) or not self._is_strong(reason):
+                found.weak_reasons.append(reason)
+            else:
+                (found.watched_reasons if rules.actions[reason] == "watch" else found.reasons).append(reason)
+        return found
 
     def is_strong_ring(self, legs: list[Leg]) -> bool:
         if all(self.world.flagged(leg.payer, "trusted", self.judged.position) for leg in legs):
@@ -38,7 +54,10 @@ class Grader(NamedTuple):
         busy = [b.time - a.time for account, a, b in passages if self._is_busy(account, a.time, b.time, b.amount, legs)]
         if len(busy) <= 1 and sum(busy) <= HOUR:
             return True
-        return self.judged.amount >= LARGE_RING and sum(self._is_crowded(*passage) for passage in passages) <= 1
+        return (
+            self.judged.amount >= self.judged.rules.large_ring
+            and sum(self._is_crowded(*passage) for passage in passages) <= 1
+        )
 
     def is_strong_chain(self, before: Leg) -> bool:
         """Two legs make a chain, so the one before the judged transfer settles it."""

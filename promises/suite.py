@@ -3,12 +3,16 @@
 import random
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+import broker
+import casework
 import doctor
+import kafka
+import memory
 import record
 import safety
 import scenarios
@@ -20,9 +24,14 @@ from scenarios import MAIN, Scenario, Scene
 
 EXAMPLES_SHOWN = 8
 SERVICE_SECONDS = 60
-CALM_SECONDS = 6
+CALM_SECONDS, WIDE_CALM_SECONDS = 6, 40
 WARMING_SECONDS, JUDGED_SECONDS = 15, 30
-CHECKS = safety.CHECKS + timing.CHECKS + service.CHECKS
+OF_TIME = timing.CHECKS + service.CHECKS
+OF_EXTRAS: dict[record.Extra, Sequence[safety.Check]] = {
+    "wide": casework.CHECKS,
+    "kafka": kafka.CHECKS,
+    "memory": memory.CHECKS,
+}
 
 
 class Load(NamedTuple):
@@ -33,6 +42,7 @@ class Load(NamedTuple):
     calm_rate: float
     gentle: bool
     timed: bool
+    extras: Sequence[record.Extra] = ()
 
 
 class Ending(NamedTuple):
@@ -61,15 +71,22 @@ class Report:
     def check(self, folder: Path) -> None:
         history = History(record.load(folder))
         print("", *timing.figures(history), "", sep="\n")
-        for check in CHECKS:
-            self.add(_title(check), list(check(history)), binding=self._timed or check in safety.CHECKS)
+        for check in _safety(history) + OF_TIME:
+            self.add(_title(check), list(check(history)), binding=self._timed or check not in OF_TIME)
 
     def doctor(self, folder: Path) -> None:
         history = History(record.load(folder))
-        self.add("every promise holds without faults", [found for check in safety.CHECKS for found in check(history)])
+        checks = _safety(history) + OF_TIME
+        self.add(
+            "every promise holds without faults", [found for check in _safety(history) for found in check(history)]
+        )
         missed = [f"no lie can be told: {lack}" for lack in doctor.lacks(history)]
-        missed = missed or [_title(check) for check in CHECKS if not doctor.is_caught(check, history)]
-        self.add(f"each of the {len(doctor.LIES)} checks fails on a doctored record", missed)
+        missed = missed or [_title(check) for check in checks if not doctor.is_caught(check, history)]
+        self.add(f"each of the {len(checks)} checks fails on a doctored record", missed)
+
+
+def _safety(history: History) -> list[safety.Check]:
+    return safety.CHECKS + [check for extra in history.record.extras for check in OF_EXTRAS.get(extra, [])]
 
 
 def _title(check: Callable[..., object]) -> str:
@@ -86,10 +103,17 @@ class Suite:
 
     def run(self, plan: list[Scenario], ending: Ending | None) -> None:
         machines, calm, faulty = self._machines, self._folder / "calm", self._folder / "faults"
+        extras = self._load.extras
+        if "memory" in extras:
+            memory.limit(machines)
         machines.start(*machines.nodes)
         machines.wait_until_ready()
-        self._record_calm(calm)
-        self._report.doctor(calm)
+        if "kafka" in extras:
+            broker.start(machines, "CF")
+        # The last release lacks reasons that the lies need.
+        if "upgrade" not in extras:
+            self._record_calm(calm)
+            self._report.doctor(calm)
         scenarios.back_up(machines)
         machines.wait_until_ready()
         findings = ending.check(machines) if ending else iter(())
@@ -127,21 +151,23 @@ class Suite:
 
     def _record_calm(self, folder: Path) -> None:
         """The doctor needs decisions that were in time, and a small machine makes none in its first seconds."""
+        seconds = WIDE_CALM_SECONDS if "wide" in self._load.extras else CALM_SECONDS
         if not self._load.gentle:
-            self._record(folder, "C", self._load.calm_rate, CALM_SECONDS, beats=True).wait()
+            self._record(folder, "C", self._load.calm_rate, seconds, beats=True).wait()
             return
         with self._record(folder, "C", self._load.calm_rate, 7200, beats=False) as recorder:
             # If they never come, the doctor says so.
             with suppress(Stuck):
                 self._machines.wait("the clients to start", 300, (folder / "started").exists)
-                self._machines.let_pass(CALM_SECONDS / 2)
+                self._machines.let_pass(seconds / 2)
                 self._await_service([])
-            self._machines.let_pass(CALM_SECONDS / 2)
+            self._machines.let_pass(seconds / 2)
             recorder.terminate()
 
     def _record(self, folder: Path, prefix: str, rate: float, seconds: int, beats: bool) -> subprocess.Popen[bytes]:
         places = [f"--dir={self._machines.cluster}", f"--record={folder}", f"--prefix={prefix}"]
         load = [f"--seed={self._load.seed}", f"--rate={rate}", f"--seconds={seconds}"]
+        load += [f"--extra={extra}" for extra in self._load.extras]
         return subprocess.Popen([*MAIN, "record", *places, *load, *([] if beats else ["--no-beat"])])
 
     def _end(self, title: str, findings: Iterator[str]) -> None:

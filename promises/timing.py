@@ -207,7 +207,7 @@ def _alert_delays(history: History) -> dict[str, tuple[float, float]]:
     delays, last_denied = {}, 0.0
     for index, alert in enumerate(feed.items):
         last_denied = max(last_denied, denied[index])
-        if first := history.acknowledged.get(alert["transfer"]):
+        if alert["kind"] != "report" and (first := history.acknowledged.get(alert["transfer"])):
             saved = owed_from = first.call.ended
             for outage in outages:
                 if outage.begun - ALERT_SECONDS < saved < outage.recovered:

@@ -33,12 +33,13 @@ class Wire:
         self._target = target
         self._record = record
         self._idle: list[list[Connection]] = [[] for _ in self.nodes]
-        self._sender, self._token = "", target.token
+        self.sender, self._token = "", target.token
+        self._headers = ""
 
-    def signed(self, sender: str, token: str) -> "Wire":
+    def signed(self, sender: str, token: str, headers: str = "") -> "Wire":
         """Calls with another token, over the same connections."""
         wire = copy.copy(self)
-        wire._sender, wire._token = sender, token
+        wire.sender, wire._token, wire._headers = sender, token, headers
         return wire
 
     async def call(
@@ -63,7 +64,7 @@ class Wire:
             reply = repr(error)
         finally:
             retry_after, told = headers.get("retry-after", ""), int(headers.get("ringwatch-position", 0))
-            call = Call(node, path, body, began, time.monotonic(), status, reply, self._sender, retry_after, told)
+            call = Call(node, path, body, began, time.monotonic(), status, reply, self.sender, retry_after, told)
             self._record(call)
             if connection and status > 0 and len(self._idle[node]) < IDLE_CONNECTIONS:
                 self._idle[node].append(connection)
@@ -78,7 +79,7 @@ class Wire:
     def request(self, node: int, path: str, body: str = "", method: str = "", after: int | None = None) -> bytes:
         host, port = self._target.addresses[node]
         head = f"{method or ('POST' if body else 'GET')} {path} HTTP/1.1\r\nHost: {host}:{port}\r\n"
-        head += f"Authorization: Bearer {self._token}\r\n"
+        head += f"Authorization: Bearer {self._token}\r\n{self._headers}"
         if after is not None:
             head += f"Ringwatch-Position: {after}\r\n"
         if body:
