@@ -98,7 +98,7 @@ It had two seats, and the sites were 7 ms apart on one machine. This is the firs
 A member whose loop is held up for 40 ms begins its patience anew, and the election needs it. We take that for the cause of the late start.
 
 We tried a cure, in the commit "log: let a starved member bid later, and back another sooner", and took it back in the next. On shared cores, with one survivor stopped half of the time, five losses took 360 to 550 ms with it and 430 to 790 without.
-The starved member won twice with it, and once without. That shows no clear gain, and a more willing backer could mean more elections on busy hosts. It needs a trial on quiet cores.
+The starved member won twice with it, and once without. That shows no clear gain, and a more willing backer could mean more elections on busy hosts. [A later cure](a-starved-member.md) did gain, and also gives up the seat sooner.
 
 A site's return first gave the sixth seat to a graph node in two runs of three, which copied the log only to give it back. The seat now waits for a log-only node that is getting ready.
 

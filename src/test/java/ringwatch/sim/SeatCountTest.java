@@ -73,6 +73,18 @@ class SeatCountTest {
         hub.healAndCheck();
     }
 
+    /** Until then every commit waits for the slowest of the four members that are left. */
+    @ParameterizedTest
+    @CsvSource({"100, 6", "700, 5"})
+    void aSiteKeepsBothSeatsThroughABlipButForNoLonger(int cutMillis, int seats) {
+        var hub = SimulatedCluster.withSeed(1, shape("abcabcabc", 6));
+        var _ = hub.faults.cutOff(siteOf(hub, hub.hosts.get(hub.leader().id + 1)), hub.hosts, Faults.Way.BOTH);
+
+        hub.runFor(ofMillis(cutMillis));
+
+        assertThat(hub.witness.placement().seats()).hasSize(seats);
+    }
+
     @Test
     void theSixthSeatWaitsForALogOnlyNodeThatIsSlowerToReturnThanTheGraphNodes() {
         var hub = SimulatedCluster.withSeed(1, shape("abcabcabc", 6));

@@ -1,5 +1,6 @@
 package ringwatch.store.disk;
 
+import org.rocksdb.RocksDBException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +175,20 @@ class IngestedFilesTest {
             fetch.get();
             assertThat(files(".sst")).isNotEmpty();
             assertThat(facts.get(7, Table.REFERENCE, FactKey.of(59_999))).hasSize(40);
+        }
+    }
+
+    @Test
+    void aFetchLeavesTheBuffersRoomToTheWriter() throws RocksDBException {
+        try (var database = new Database(folder, 8 << 20)) {
+            var leftToOthers = new ArrayList<Runnable>();
+            var tables = new StoredTables(database, new Deletions(database), 8 << 20, leftToOthers::add);
+
+            for (int page = 0; page < 100; page++) {
+                tables.addFetched(Stream.generate(this::id).limit(1000).toList());
+            }
+
+            assertThat(leftToOthers).isEmpty();
         }
     }
 
