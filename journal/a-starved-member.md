@@ -47,5 +47,10 @@ In a first try on six crowded cores, the starved member won one of two elections
 During [the rebuild at full size](a-flight-record.md#a-machine-is-lost) the lead moved four times, and the worst second followed a move. A slow leader stays until the timeouts have reached [the price of a move](the-price-of-a-move.md). But all timeouts counted, and that rebuild's paid the price within a second.
 We take that for the cause, and have no record of the nodes' opinions then.
 
-Timeouts now count only as far as the leader's delay could explain them. That share of all transfers is the cube of the delay, over the 33 ms that each of three trips has to spare.
-So a leader that adds 9 ms is blamed for at most 2 percent, and one that adds 25 ms for 43. The cube is a rough fit to one point: leaders that lost over half a core cost about 1 percent. A leader that is of no use still goes after 0.25 s. This has only run in tests.
+Timeouts now count only as far as the nodes' trips through the log could explain them. That share of all transfers is the eighth power of the mean trip over 33 ms.
+It is a rough fit to two points on 33 + 6 machines: trips of 13 ms came with 0.05 percent timeouts, and 25 to 30 ms with 3 to 100. A leader that is of no use still goes after 0.25 s. This has only run in tests.
+
+Our first rule went by what a move would gain, and not by the whole trip. A run on busy hosts showed it to be wrong before it was tried there: close to the deadline, a few milliseconds decide about most transfers.
+
+**That run, with neither rule, also showed the opposite fault.** The leader and three followers each lost one to two cores, all transfers timed out for 8 s, and the lead stayed for half a minute beside a sound member.
+We guess that the nodes' own delays, which are in every ping, kept the leader from looking twice as slow as that member. A smaller factor could move the lead in every overload, since a leader always has more to do. It needs the opinions on record first.

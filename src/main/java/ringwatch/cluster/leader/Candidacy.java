@@ -47,8 +47,10 @@ final class Candidacy {
     /** Of the transfers beyond that rate, a move times out so long's worth. */
     private static final long PRICE_NANOS = Nanos.millis(250);
 
-    /** What an ordinary transfer has to spare of its deadline, for each of its three trips through the log. */
-    private static final long SPARE_NANOS = Nanos.millis(33);
+    /** Trips of this mean length time out nearly all transfers. The share falls with the next power of it: see journal/a-starved-member.md. */
+    private static final long FATAL_TRIP_NANOS = Nanos.millis(33);
+
+    private static final int STEEPNESS = 8;
 
     /** A tick that comes later than this was held up, and the time in between proves nothing. */
     private static final long LONGEST_STEP_NANOS = Nanos.millis(30);
@@ -64,11 +66,11 @@ final class Candidacy {
 
     private record Heard(long nanos, @Nullable Opinion opinion) {}
 
-    /** Of the nodes that would gain: how many, how many of them get no service, and the sums of this member's ranks and of their gains. */
-    private record Tally(int gaining, int stranded, int ranks, long gainNanos) {
-        /** The largest share of all transfers that a move could save. Only the slowest are lost to a delay well within their spare time. */
+    /** Of the nodes that would gain: how many, how many of them get no service, and the sums of this member's ranks and of their trips. */
+    private record Tally(int gaining, int stranded, int ranks, long tripNanos) {
+        /** The share of all transfers that such trips time out, and so the most that a move could save. */
         double mostSaved() {
-            return gaining == 0 ? 0 : Math.pow(Math.min(1, (double) gainNanos / gaining / SPARE_NANOS), 3);
+            return gaining == 0 ? 0 : Math.pow(Math.min(1, (double) tripNanos / gaining / FATAL_TRIP_NANOS), STEEPNESS);
         }
     }
 
@@ -154,17 +156,17 @@ final class Candidacy {
         int gaining = 0;
         int stranded = 0;
         int ranks = 0;
-        long gainNanos = 0;
+        long tripNanos = 0;
         for (var node : heard.values()) {
             var opinion = node.opinion;
             if (opinion != null && opinion.term() == term && gains(opinion)) {
                 gaining++;
                 stranded += opinion.leaderNanos() >= LeaderPoll.USELESS_NANOS ? 1 : 0;
                 ranks += opinion.rank();
-                gainNanos += opinion.leaderNanos() - opinion.yoursNanos();
+                tripNanos += opinion.tripNanos();
             }
         }
-        return new Tally(gaining, stranded, ranks, gainNanos);
+        return new Tally(gaining, stranded, ranks, tripNanos);
     }
 
     /** The leader is much slower than this member, the node's trips show it, and it is a good part of them. */

@@ -37,11 +37,13 @@ class CandidacyTest {
                 .isEqualTo(NEVER);
     }
 
-    /** It adds 9 ms more to a trip than this member would, while a third of all transfers time out for 8 s. */
+    /** It adds 9 ms more to a trip than this member would, while a third of all transfers time out. */
     @Test
-    void aLeaderIsNotBlamedForMoreTimeoutsThanItsDelayExplains() {
-        assertThat(millisUntilAMove(60_000, 20_000, 1, Nanos.millis(14), millis -> millis < 8_000))
+    void aLeaderIsBlamedOnlyForTheTimeoutsThatTheTripsExplain() {
+        assertThat(millisUntilAMove(60_000, 20_000, 1, Nanos.millis(14), 0, _ -> true))
                 .isEqualTo(NEVER);
+        assertThat(millisUntilAMove(60_000, 20_000, 1, Nanos.millis(14), Nanos.millis(14), _ -> true))
+                .isLessThan(1000);
     }
 
     @Test
@@ -52,13 +54,21 @@ class CandidacyTest {
 
     private static long millisUntilAMove(
             long rate, long timeoutsPerSecond, int caution, long leaderNanos, LongPredicate isSlow) {
+        return millisUntilAMove(rate, timeoutsPerSecond, caution, leaderNanos, 0, isSlow);
+    }
+
+    private static long millisUntilAMove(
+            long rate, long timeoutsPerSecond, int caution, long leaderNanos, long restNanos, LongPredicate isSlow) {
         var candidacy = new Candidacy(false);
         long timeouts = 1_000_000;
         for (long millis = 10; millis < NEVER; millis += 10) {
             long costNanos = isSlow.test(millis) ? leaderNanos : Nanos.millis(5);
             timeouts += isSlow.test(millis) ? timeoutsPerSecond / 100 : 0;
             for (int node = 0; node < NODES; node++) {
-                candidacy.hear(node, new Opinion(1, costNanos, costNanos, Nanos.millis(5), 0), Nanos.millis(millis));
+                candidacy.hear(
+                        node,
+                        new Opinion(1, costNanos + restNanos, costNanos, Nanos.millis(5), 0),
+                        Nanos.millis(millis));
             }
             var leader = new Candidacy.Leader(1, caution, 100 * timeoutsPerSecond > rate, timeouts, rate);
             if (candidacy.tick(leader, NODES, Nanos.millis(400), Nanos.millis(millis))) {
