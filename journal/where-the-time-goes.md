@@ -64,4 +64,49 @@ So a transfer takes 3.5 times its limit in time and in processor time, and the l
 ## The second question
 
 Those two costs, the tunnels and the kernel's scheduling show only on such machines, with a cache of facts that an import has filled. So which of these saves processor time there: Java's own TLS, huge pages for `malloc`, more room for G1's old generation, the feed without compression, and the kernel's own time slices?
-Each setting goes to half of the graph nodes of one cluster, so that all meet the same traffic. And do the cures of releases and of admission hold at 60,000 a second? Half of the data fills the caches, and loads in half the time. The feed and the questions need all 33 + 6 machines.
+Each setting goes to half of the graph nodes of one cluster, so that all meet the same traffic. And do the cures of releases and of admission hold at 60,000 a second? We took two fifths of the data, which load in seven minutes. The feed and the questions need all 33 + 6 machines.
+
+**None of the five is a clear gain, and we kept none.** Scale 0.4 from seed 52231 got 50,000 a second twice: for 130 s on `3643aae0` after the import, and for 85 s on `03840fe5` after a restart that swapped every node's settings. The steal was 0.45 and 0.30, and the second run shed load.
+We fitted each figure to the five settings, the node, the run and the steal. Cells are thousandths of a core on a graph node, whose process took 1,780, with their standard errors.
+
+| Setting | The process | Where it should show | Verdict |
+| --- | ---: | --- | --- |
+| Java's own TLS between nodes | +8 ± 17 | TLS's share of the profile fell from 2.7% to 2.6, and threads waited longer for a core | No gain here. But at this size `malloc` took 0.8%, and not 3.4. We had wrongly expected the cache of facts to fill. At full size it might gain 2% |
+| `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | −46 ± 17 | `malloc` took a fifth less, which is 3 of those 46 | The likeliest gain. Not kept yet: on a full machine a huge page may take long to find, while the one arena's lock is held. These machines had memory to spare |
+| A young generation of 15%, and a reserve of 5% | −4 ± 17 | Marking −6 ± 3, pauses +3 | Only 3 of 16 such nodes stopped marking. After the restart 31 of all 33 marked once in two minutes at most, with either setting. So the cause is what G1 remembers of an import |
+| The feed without compression | +19 ± 18 | The front loop −14 ± 4, and the tunnels +2 ± 8 | The feeders would send two fifths more, and they were what gave way here |
+| The kernel's own time slices for checks, HTTP and the writer | −58 ± 19 | No fewer switches, and no less time in them | With no sign of a cause, we take it for chance. Two fifths of it was the compiler |
+
+| What these hosts did | |
+| --- | --- |
+| The log gave way first, at 45,000 a second | Four of the six members lost 1 to 2 cores to steal, the leader among them. A commit needs four, so each waited for a starved one. A trip took 25 to 30 ms, and for 8 s everything timed out |
+| Steal follows the lead | A member went from 0.0 to 1.1 once it led, and the old leader from 0.7 to 0.0. So a leader's steal is no reason to replace it |
+| Releases still took 3 to 4 cores | For 200 s and more after that collapse. Timeouts that an alert disputed were put to all shards again and again |
+| The new admission did not collapse | But it began to refuse at 43,000 a second, on cold code, and 100 s later was still working off the resends, at 50,500 a second |
+
+## What we changed outside the searches
+
+| Change | Why | By itself |
+| --- | --- | --- |
+| Each node seals a cached list at its own size | All nodes follow the same edges, so all merged a hub's list in the same seconds. Their background loops then took 0.15 of a core for 0.04, and timeouts doubled | It moves work and saves none. Not measured apart |
+| Approvals and timeouts are told by a row's bits | Every node looked up each row's reasons four times | Aimed at 3 µs a transfer. Too small to measure |
+
+That is little. **What stands in the way is that nothing outside the searches is large.** These are the largest parts of the first table's profile, in µs for each transfer.
+
+| Thread | Its parts |
+| --- | --- |
+| Front, on graph nodes: 133 | Reading the feed 31, of which 9 decompress it and 7 are `malloc`. The ledger 12. Sleeping 9, and sending 9. The mule filter 10, recent legs 7, admission's reports 9, the tick 11, the message to the leader 7 |
+| HTTP: 73 | Netty's and Vert.x's HTTP/2 about 35, TLS and the socket 14, sleeping 7, parsing 6, the reply's JSON 3 |
+| Writer: 54 | Rows and alerts 11, handing facts over 10, cached lists 7, ruling on ids 7, edges 4 |
+
+We had meant to stop every node from applying every entry. But all that a front loop does with an entry is 46 µs a transfer, or 4 percent, and most of it keeps true what the node's own checks read.
+
+| Not built | Would gain, by our estimate | Why not |
+| --- | --- | --- |
+| The nodes of a zone compact in three turns | A twentieth of the timeouts. All eleven now compact in the same 10 s of every 450, and timeouts then triple | Spreading them may only spread the harm. No run of ours could tell |
+| Fewer bare acknowledgements | A fifth of a graph node's packets, and about half of those that the leader sends | Linux acknowledges every second packet, [whatever we ask](halving-the-packets.md#not-built). It would take UDP |
+| Offers that are timed for the leader's next entry | 2 of the 33 ms before the notice | [As before](a-trip-through-the-log.md#not-built) |
+
+## The third question
+
+With this round's cures, does full size sustain 60,000 a second on a new seed, with approvals searched again? How soon after a restart does it carry 30,000, what do the new checks cost, and what do a stall of 2 s and a lost machine cost? Each of these is a promise about full size, so it takes 33 + 6 machines for an hour.
