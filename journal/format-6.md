@@ -36,6 +36,8 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `Flag.TRUSTED`, `Versions.Kind.TRUSTED`, `AccountState.trusted`, the question `TrustedWith` | A treasury's own rings | `EntryFormat` for the flag, and `Policy.mayHaveTrustedAccounts` for the question |
 | `LogRule.RESERVES_OWN_NAMES` | No sign-in is named `late_check` or `restore` | The rule |
 | `Worklist.Stopped`, and the question of `Waiting` | [A bank's own queue](banks-share-the-work.md) | `Indexes.ofStop`, by the format in which the row was made, and `BankRoutes` |
+| `bank` in `CaseQueue.Filter` and `TimeoutQueue.Scan`, and the questions `Belongs` and of `Census` | Pages, filters and the report | `CaseRoutes`, `ReportRoutes` |
+| `Action.Verb.TRUST` and `DISTRUST` | Trusting an account past a note | `ActionRoutes` |
 | `Alert.arrivals` | Telling the banks where reported money rests | `OutcomeRequest` |
 
 ## What is planned for it

@@ -13,7 +13,10 @@ const VERBS = {
   take: ["Take case"],
   put_back: ["Put back"],
   reopen: ["Reopen", "Puts the case back in the queue."],
-  report: ["Report fraud", "Opens a case with the trace of its money, and tells the banks of its two accounts."],
+  report: [
+    "Report fraud",
+    "Opens a case with the trace of its money, and tells the banks of its two accounts, and those where the money rests.",
+  ],
   release: ["Release", "Tells the payment switch to pay. This cannot be undone."],
   reject: ["Reject", "Tells the payment switch not to pay. This cannot be undone."],
   flag_mule: [
@@ -23,6 +26,8 @@ const VERBS = {
   unflag_mule: ["Remove mule flag", "Payments to this account are no longer held for going to a mule."],
   exempt: ["Exempt", "The account no longer counts as near a mule, and no longer links others to one."],
   unexempt: ["End exemption", "The account counts in the mule check again."],
+  trust: ["Trust", "For a group's own treasury. A ring whose accounts are all trusted is weak, and stops nothing."],
+  distrust: ["End trust", "Rings through this account can be strong again."],
 };
 
 /**

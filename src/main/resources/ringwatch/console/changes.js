@@ -25,6 +25,8 @@ const DEEDS = {
   unflag_mule: "Remove the mule flag of",
   exempt: "Exempt",
   unexempt: "End the exemption of",
+  trust: "Trust",
+  distrust: "End the trust in",
 };
 
 /**

@@ -111,21 +111,44 @@ export function tabs(visit, name, labels) {
 }
 
 /**
- * @param {Listing<unknown>} listing
- * @param {string} whenEmpty
- * @param {HTMLElement} rows
+ * A field that sets the parameter of its name.
+ * @template {HTMLInputElement | HTMLSelectElement} F
+ * @param {Visit} visit
+ * @param {F} field
  */
-export const listed = (listing, whenEmpty, rows) =>
-  card(
-    "",
-    listing.items.length ? rows : listing.complete && el("div", "empty", whenEmpty),
-    !listing.complete &&
-      el(
-        "p",
-        "notice",
-        "There may be more than this list shows. Refresh it as you work through it, or try another order.",
-      ),
+export function bound(visit, field) {
+  field.value = visit.query.get(field.name) ?? "";
+  field.onchange = () => {
+    if (!field.reportValidity()) return;
+    location.hash = hrefWith(
+      visit,
+      field.name,
+      field.type === "number" && field.value === "0" ? "" : field.value.trim(),
+    );
+  };
+  return field;
+}
+
+/** @param {Visit} visit */
+export const bankField = (visit) =>
+  bound(
+    visit,
+    el("input", {
+      name: "bank",
+      placeholder: "Paying bank",
+      ariaLabel: "Paying bank",
+      size: 12,
+      pattern: "[^:]{0,64}",
+    }),
   );
+
+/**
+ * @param {string} title
+ * @param {string} figure
+ * @param {Child} note
+ */
+export const tile = (title, figure, note, isBad = false) =>
+  card(title, el("div", isBad ? "figure error" : "figure", figure), el("small", "soft", note));
 
 let toastTimer = 0;
 

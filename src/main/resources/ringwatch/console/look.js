@@ -190,6 +190,7 @@ function details(around, refresh) {
         "row",
         control(account.flags.includes("mule") ? "unflag_mule" : "flag_mule"),
         control(account.flags.includes("exempt") ? "unexempt" : "exempt"),
+        control(account.flags.includes("trusted") ? "distrust" : "trust"),
       ),
     ),
     activity(saidIn(around), control("note")),

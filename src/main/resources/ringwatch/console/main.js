@@ -7,7 +7,8 @@ import { lookPage, searchPage } from "./look.js";
 import { approvalsPage, changesPage } from "./oversight.js";
 import { overviewPage, watchCluster } from "./overview.js";
 import { closeSession, goToProvider, hasProvider, returnFromProvider } from "./provider.js";
-import { queuePage, timeoutsPage } from "./queues.js";
+import { queuePage, timeoutsPage, waitingPage } from "./queues.js";
+import { reportPage } from "./report.js";
 import { rulesPage } from "./rules.js";
 import { setToken, shareToken, signOutEverywhere, token } from "./token.js";
 import { tracePage } from "./trace.js";
@@ -17,6 +18,8 @@ const PAGES = new Map([
   ["", overviewPage],
   ["queue", queuePage],
   ["timeouts", timeoutsPage],
+  ["waiting", waitingPage],
+  ["report", reportPage],
   ["rules", rulesPage],
   ["approvals", approvalsPage],
   ["changes", changesPage],
@@ -33,6 +36,8 @@ const MENU = {
   "#/": "Overview",
   "#/queue": "Cases",
   "#/timeouts": "Timeouts",
+  "#/waiting": "Waiting",
+  "#/report": "Report",
   "#/approvals": "Approvals",
   "#/rules": "Rules",
 };

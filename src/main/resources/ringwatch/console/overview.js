@@ -1,6 +1,7 @@
 // The whole cluster at a glance, live.
 import { call, json, messageOf, Problem } from "./api.js";
-import { byId, card, el, heading, table } from "./dom.js";
+import { byId, card, el, heading, table, tile } from "./dom.js";
+import { waitingTiles } from "./report.js";
 import { chip, count, time } from "./show.js";
 import uPlot from "./uplot.js";
 
@@ -88,6 +89,7 @@ export async function overviewPage(visit) {
   const figures = el(
     "div",
     "stack",
+    waitingTiles(visit.signal),
     tiles,
     el("div", "charts", ...charts.map((each) => each.element)),
     card("Nodes", nodes),
@@ -95,7 +97,7 @@ export async function overviewPage(visit) {
   const lost = card("", el("div", "empty", "This node does not answer, so nothing is known of the cluster here."));
   /** @param {Overview | null} overview */
   const update = (overview) => {
-    const about = `The whole cluster, live. The figures cover the last ${RECENT_SECONDS} seconds, and the charts five minutes.`;
+    const about = `The whole cluster, live. The rates cover the last ${RECENT_SECONDS} seconds, and the charts five minutes.`;
     top.replaceChildren(heading("Overview", overview ? about : "Out of touch. Trying again."));
     figures.hidden = !overview;
     lost.hidden = !!overview;
@@ -144,13 +146,6 @@ function tilesOf(overview) {
   const timeouts = sum((second) => second.timeouts);
   const p99 = Math.max(...recent.map((second) => second.p99_micros)) / 1000;
   const ready = overview.nodes.filter((node) => !node.problem).length;
-  /**
-   * @param {string} title
-   * @param {string} figure
-   * @param {string} note
-   */
-  const tile = (title, figure, note, isBad = false) =>
-    card(title, el("div", isBad ? "figure error" : "figure", figure), el("small", "soft", note));
   return [
     tile(
       "Transfers a second",

@@ -1,8 +1,8 @@
-// The queue of cases, and that of timeouts.
+// The queues of cases, of timeouts, and of all that waits.
 import { act, explain, resolveButtons } from "./act.js";
 import { json, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
-import { button, el, heading, hrefWith, listed, table, tabs, toast } from "./dom.js";
+import { bankField, bound, button, card, el, heading, hrefWith, table, tabs, toast } from "./dom.js";
 import { REASONS } from "./reasons.js";
 import { alertLinks, remark, saidIn } from "./remarks.js";
 import { pauseNotice } from "./rules.js";
@@ -14,6 +14,7 @@ import {
   chips,
   counting,
   endLink,
+  hrefOf,
   label,
   link,
   money,
@@ -57,14 +58,21 @@ export async function queuePage(visit) {
   return [
     heading(
       "Cases",
-      `${view === "unresolved" ? "Closed cases whose transfers still wait to be released or rejected." : "Rings, mules and money trails that need a person."}${queue.items.length === ROWS ? ` These are the first ${ROWS}.` : ""}`,
+      view === "unresolved"
+        ? "Closed cases whose transfers still wait to be released or rejected."
+        : "Rings, mules and money trails that need a person.",
       button("Refresh", visit.reload),
       next && button("Take next case", () => take(next, visit), "primary"),
     ),
-    el("div", "row apart", tabs(visit, "view", VIEWS), isOpenView && filters(visit)),
+    el(
+      "div",
+      "row apart",
+      tabs(fromStart(visit), "view", VIEWS),
+      el("div", "row", ...(isOpenView ? filters(fromStart(visit)) : []), bankField(fromStart(visit))),
+    ),
     badLeast && el("p", "notice", `The least value is not used. ${badLeast}`),
     pauseNotice(rules),
-    listed(queue, "No cases here.", rows),
+    listed(visit, queue, "No cases here.", rows),
   ];
 }
 
@@ -122,25 +130,91 @@ export async function timeoutsPage(visit) {
   return [
     heading(
       "Timeouts",
-      `Transfers in review because their checks missed the deadline. The checks ran on.${queue.items.length === ROWS ? ` These are the oldest ${ROWS}.` : ""}`,
+      "Transfers in review because their checks missed the deadline. The checks ran on.",
       button("Refresh", visit.reload),
-      releaseCleanButton(visit),
+      // It is about all banks' timeouts.
+      !visit.query.has("bank") && releaseCleanButton(visit),
     ),
     el(
       "div",
-      "row",
-      tabs(visit, "late_check", {
+      "row apart",
+      tabs(fromStart(visit), "late_check", {
         "": "All",
         suspect: "Suspect",
         flagged: "With an objection or a note",
         clean: "Clean",
         running: "Still checking",
       }),
+      bankField(fromStart(visit)),
     ),
     pauseNotice(rules),
-    listed(queue, "No timeouts are waiting here.", rows),
+    listed(visit, queue, "No timeouts are waiting here.", rows),
   ];
 }
+
+/** @param {Visit} visit */
+export async function waitingPage(visit) {
+  /** @type {Page<Transfer>} */
+  const { items, next } = await json(`waiting?${visit.query}&limit=${ROWS}`);
+  const rows = table(
+    items,
+    {
+      Transfer: (transfer) => link("transfer", transfer.id, short(transfer.id, 21)),
+      From: (transfer) => endLink(transfer, "payer"),
+      To: (transfer) => endLink(transfer, "payee"),
+      [`Amount (${visit.me.currency})#`]: (transfer) => el("b", {}, money(transfer.amount)),
+      "Waiting#": (transfer) => age(transfer.decided_at ?? transfer.time),
+      ...timeLeftColumn(items),
+      Why: ({ decision = "", reasons = [] }) => chips([decision, ...reasons]),
+    },
+    ({ id }) => hrefOf("transfer", id),
+  );
+  const isFull = items.length === ROWS;
+  return [
+    heading(
+      "Waiting",
+      "Transfers that are held or in review, the oldest first.",
+      bankField(fromStart(visit)),
+      button("Refresh", visit.reload),
+    ),
+    listed(visit, { items, complete: !isFull, next: isFull ? next : null }, "Nothing waits here.", rows),
+  ];
+}
+
+/**
+ * Another view or filter begins at its first page.
+ * @param {Visit} visit
+ */
+const fromStart = (visit) => ({
+  ...visit,
+  query: new URLSearchParams([...visit.query].filter(([name]) => name !== "after")),
+});
+
+/**
+ * @param {Visit} visit
+ * @param {Listing<unknown>} listing
+ * @param {string} whenEmpty
+ * @param {HTMLElement} rows
+ */
+const listed = (visit, { items, complete, next }, whenEmpty, rows) =>
+  card(
+    "",
+    items.length ? rows : complete && el("div", "empty", whenEmpty),
+    !complete &&
+      (!next || items.length < ROWS) &&
+      el(
+        "p",
+        "notice",
+        "There may be more than this list shows. Refresh it as you work through it, or try another order.",
+      ),
+    (!!next || visit.query.has("after")) &&
+      el(
+        "p",
+        "row end",
+        visit.query.has("after") && el("a", { href: hrefWith(visit, "after", "") }, "First page"),
+        next && el("a", { href: hrefWith(visit, "after", next) }, "Next page"),
+      ),
+  );
 
 /**
  * The question before a release has them all.
@@ -199,11 +273,5 @@ function filters(visit) {
     placeholder: "Least value",
     ariaLabel: "Least value",
   });
-  for (const field of [reasons, least]) {
-    field.value = visit.query.get(field.name) ?? "";
-    field.onchange = () => {
-      location.hash = hrefWith(visit, field.name, field.value === "0" ? "" : field.value);
-    };
-  }
-  return el("div", "row", reasons, least);
+  return [bound(visit, reasons), bound(visit, least)];
 }

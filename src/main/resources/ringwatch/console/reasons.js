@@ -59,3 +59,18 @@ export const REASONS = {
     picture: "trace",
   },
 };
+
+/** Those that the rules can set. */
+export const CHECKED = Object.entries(REASONS).filter(([kind]) => kind !== "report");
+
+/**
+ * What a reason can be set to do, by its words.
+ * @param {string} kind
+ * @returns {Record<string, string>}
+ */
+export const actionsOf = (kind) => ({
+  Hold: "hold",
+  Review: "review",
+  Watch: "watch",
+  ...(["from_mule", "reported", "pass_through"].includes(kind) && { Off: "off" }),
+});

@@ -20,6 +20,8 @@ export const DONE = {
   unflag_mule: "removed the mule flag",
   exempt: "exempted it",
   unexempt: "ended the exemption",
+  trust: "trusted it",
+  distrust: "ended the trust",
   ask_release: "asked to release the transfer",
   ask_unflag_mule: "asked to remove the mule flag",
   ask_exempt: "asked to exempt it",

@@ -1,8 +1,9 @@
 // The rules in force. Analysts read them, and admins change them.
 import { explain, WAITS } from "./act.js";
 import { call, json } from "./api.js";
+import { banksSetting } from "./banks.js";
 import { button, card, el, heading, toast } from "./dom.js";
-import { REASONS } from "./reasons.js";
+import { actionsOf, CHECKED } from "./reasons.js";
 import { money } from "./show.js";
 
 /** @typedef {RuleValue} Value */
@@ -10,6 +11,12 @@ import { money } from "./show.js";
 /** @typedef {(value: Value, me: Me) => Control} Editor */
 
 const MAX_REQUESTS = 10_000;
+
+/**
+ * The same for equal values. A list's order means nothing.
+ * @param {Value} value
+ */
+const wordsOf = (value) => JSON.stringify(Array.isArray(value) ? value.toSorted() : value);
 
 /** In seconds, longest first. */
 const UNITS = { days: 86_400, hours: 3600, minutes: 60, seconds: 1 };
@@ -19,7 +26,9 @@ const UNITS = { days: 86_400, hours: 3600, minutes: 60, seconds: 1 };
  * @returns {Editor}
  */
 const choice = (values) => (value) => {
-  const options = Object.entries(values).map(([words, each]) => el("option", { selected: each === value }, words));
+  const options = Object.entries(values).map(([words, each]) =>
+    el("option", { selected: wordsOf(each) === wordsOf(value) }, words),
+  );
   const field = el("select", {}, ...options);
   return { fields: [field], read: () => values[field.value] ?? null };
 };
@@ -68,26 +77,19 @@ const duration = (how) => (value, me) => {
 
 /** @typedef {Record<string, [title: string, about: string, editor: Editor]>} Group a dot in a name leads into an object */
 
-const ACTIONS = { Hold: "hold", Review: "review", Watch: "watch" };
-const CAN_BE_OFF = ["from_mule", "reported", "pass_through"];
-
 /**
  * @param {string} rule
  * @param {(kind: string, label: string) => Group[string]} settingOf
  * @returns {Group}
  */
 const byReason = (rule, settingOf) =>
-  Object.fromEntries(
-    Object.entries(REASONS)
-      .filter(([kind]) => kind !== "report")
-      .map(([kind, { label }]) => [`${rule}.${kind}`, settingOf(kind, label)]),
-  );
+  Object.fromEntries(CHECKED.map(([kind, { label }]) => [`${rule}.${kind}`, settingOf(kind, label)]));
 
 /**
  * @param {Value | undefined} value
  * @returns {Record<string, Value>}
  */
-const membersOf = (value) => (typeof value === "object" && value) || {};
+const membersOf = (value) => (typeof value === "object" && !Array.isArray(value) && value) || {};
 
 /**
  * @param {Record<string, Value>} rules
@@ -102,7 +104,7 @@ function valueIn(rules, name) {
 const SETTINGS = {
   "What a strong finding does. One that is watched opens its case, but stops nothing": byReason(
     "actions",
-    (kind, label) => [label, "", choice(CAN_BE_OFF.includes(kind) ? { ...ACTIONS, Off: "off" } : ACTIONS)],
+    (kind, label) => [label, "", choice(actionsOf(kind))],
   ),
   "Which findings stop money": {
     policy: [
@@ -183,6 +185,11 @@ const SETTINGS = {
       "If so, a timeout is released as soon as its checks have ended and would have approved it.",
       choice({ No: false, Yes: true }),
     ],
+    banks_resolve: [
+      "Banks may resolve",
+      "A bank may release or reject these of its own payments. It can release none that has an objection or a note, or needs a second approval.",
+      choice({ Nothing: [], Reviews: ["review"], Holds: ["hold"], "Holds and reviews": ["hold", "review"] }),
+    ],
     second_approval_from: [
       "Second approval from",
       "A release of this much needs a second name. So do removing a mule flag, an exemption, a new analyst or admin, and a change of these rules.",
@@ -216,7 +223,7 @@ export function ruleInWords(name, value, before, me) {
   const [title = name, , editor] = Object.values(SETTINGS).find((group) => name in group)?.[name] ?? [];
   /** @param {Value} each */
   const inWords = (each) => {
-    if (typeof each === "object" && each) return JSON.stringify(each);
+    if (typeof each === "object" && each && !editor) return JSON.stringify(each);
     if (editor === amount && each) return `${money(`${each}`)} ${me.currency}`;
     const [field] = editor?.(each, me).fields ?? [];
     return durationInWords(each) || field?.value || field?.getAttribute("placeholder") || `${each}`;
@@ -248,16 +255,12 @@ export async function rulesPage(visit) {
       setting(name, title, about, editor(valueIn(rules, name), visit.me), mayChange),
     ),
   }));
+  const banks = banksSetting(rules.banks, mayChange, visit.me);
   const form = el(
     "form",
     "stack",
     ...groups.map(({ title, settings }) => card(title, ...settings.map(({ row }) => row))),
-    card(
-      "Banks with actions or least amounts of their own",
-      Object.entries(membersOf(rules.banks))
-        .map(([bank, own]) => `${bank}: ${JSON.stringify(own)}`)
-        .join("; ") || "None.",
-    ),
+    banks.row,
     card("High-risk countries", rules.high_risk_countries.join(", ") || "None."),
     card("Codes for a duplicate", rules.duplicate_codes?.join(", ") || "None."),
     card("Admins who may add transfers under second approvals", rules.submitters?.join(", ") || "None."),
@@ -276,7 +279,7 @@ export async function rulesPage(visit) {
         .join(", ") || "None.",
     ),
   );
-  const settings = groups.flatMap((group) => group.settings);
+  const settings = [...groups.flatMap((group) => group.settings), banks];
   if (mayChange) addSaving(form, settings, rules, visit.reload);
   return [
     heading(
@@ -343,13 +346,13 @@ function setting(name, title, about, { fields, unit, read }, mayChange) {
   }
   const words = el("div", {}, el("label", { htmlFor: name }, el("b", {}, title)), el("div", "soft", about));
   const row = el("div", "setting", words, el("div", "row", ...fields, unit));
-  return { name, read, isChanged: () => read() !== before, row };
+  return { name, read, isChanged: () => wordsOf(read()) !== wordsOf(before), row };
 }
 
 /**
  * Sends only what was changed, and is refused if any rule has changed since the page was read: they work together.
  * @param {HTMLFormElement} form
- * @param {ReturnType<typeof setting>[]} settings
+ * @param {{ name: string, read: () => Value, isChanged: () => boolean, row: HTMLElement }[]} settings
  * @param {Record<string, Value> & { seen: string }} rules
  * @param {() => void} reload
  */

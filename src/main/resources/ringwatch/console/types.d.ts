@@ -2,7 +2,7 @@
 type Kind = "ring" | "mule" | "near_mule" | "high_risk_flow" | "from_mule" | "reported" | "pass_through" | "report";
 type Strength = "strong" | "weak";
 type Thing = { kind: "transfer" | "case" | "account" | "customer" | "identifier"; id: string };
-type Listing<T> = { items: T[]; complete: boolean };
+type Listing<T> = { items: T[]; complete: boolean; next?: string | null };
 type Ground =
   "confirmed_fraud" | "open_case" | "payee_flagged" | "payer_flagged" | "still_checking" | "undone" | "declined";
 /** Names the standing that a page showed. */
@@ -32,7 +32,7 @@ interface Change {
   what: Record<string, unknown>;
 }
 
-type RuleValue = string | number | boolean | null | { [name: string]: RuleValue };
+type RuleValue = string | number | boolean | null | string[] | { [name: string]: RuleValue };
 
 /** What requests would replace, and the tokens and requests that changes name by id. */
 type ChangeContext = {

@@ -17,6 +17,7 @@ import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.serve.casework.CaseQueue;
+import ringwatch.serve.casework.Rank;
 import ringwatch.serve.query.Results.OpenedPage;
 
 class OpenedCasesTest {
@@ -102,6 +103,6 @@ class OpenedCasesTest {
 
     private List<CaseQueue.Row> oldest() {
         var filter = new CaseQueue.Filter(CaseQueue.View.OLDEST, List.of(Reason.MULE), 0, "ana");
-        return staff.read(node -> node.casework().queue(filter, 10)).items();
+        return staff.read(node -> node.casework().queue(filter, Rank.FIRST, 10)).items();
     }
 }

@@ -23,6 +23,7 @@ import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.casework.BankAlerts;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.Rank;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.Surroundings;
@@ -195,7 +196,11 @@ class RetentionTest {
 
     private List<Long> timeouts() {
         var all = List.of(TimeoutQueue.LateCheck.values());
-        return cluster.ask(node -> node.casework().timeouts(all, Long.MAX_VALUE, 10)).rows().items().stream()
+        return cluster
+                .ask(node -> node.casework().timeouts(new TimeoutQueue.Filter(all, _ -> true), Long.MAX_VALUE, 10))
+                .rows()
+                .items()
+                .stream()
                 .map(row -> row.standing().file().position())
                 .toList();
     }
@@ -305,11 +310,13 @@ class RetentionTest {
         assertThat(Sentence.of(file.exhibits().getFirst(), Currency.getInstance("EUR")))
                 .contains("outlived the retention");
         var largest = new CaseQueue.Filter(CaseQueue.View.LARGEST, List.of(Reason.RING), 0, "ada");
-        assertThat(cluster.ask(node -> node.casework().queue(largest, 10)).items())
+        assertThat(cluster.ask(node -> node.casework().queue(largest, Rank.FIRST, 10))
+                        .items())
                 .hasSize(1);
 
         cluster.runUntil("it is forgotten", () -> cluster.witness.cutoff.alerts() == 1);
-        assertThat(cluster.ask(node -> node.casework().queue(largest, 10)).items())
+        assertThat(cluster.ask(node -> node.casework().queue(largest, Rank.FIRST, 10))
+                        .items())
                 .isEmpty();
     }
 

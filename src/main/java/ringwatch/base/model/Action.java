@@ -56,7 +56,15 @@ public record Action(
             return switch (this) {
                 case CASE -> List.of(Verb.NOTE, Verb.TAKE, Verb.PUT_BACK, Verb.CONFIRM, Verb.FALSE_ALARM, Verb.REOPEN);
                 case TRANSFER -> List.of(Verb.NOTE, Verb.RELEASE, Verb.REJECT);
-                case ACCOUNT -> List.of(Verb.NOTE, Verb.FLAG_MULE, Verb.UNFLAG_MULE, Verb.EXEMPT, Verb.UNEXEMPT);
+                case ACCOUNT ->
+                    List.of(
+                            Verb.NOTE,
+                            Verb.FLAG_MULE,
+                            Verb.UNFLAG_MULE,
+                            Verb.EXEMPT,
+                            Verb.UNEXEMPT,
+                            Verb.TRUST,
+                            Verb.DISTRUST);
             };
         }
     }
@@ -83,11 +91,15 @@ public record Action(
         @Since(6)
         DECLINE,
         @Since(6)
-        WITHDRAW;
+        WITHDRAW,
+        @Since(6)
+        TRUST,
+        @Since(6)
+        DISTRUST;
 
         /** Whether it lets money go, or lifts a protection. */
         public boolean loosens() {
-            return this == RELEASE || this == FALSE_ALARM || this == UNFLAG_MULE || this == EXEMPT;
+            return this == RELEASE || this == FALSE_ALARM || this == UNFLAG_MULE || this == EXEMPT || this == TRUST;
         }
 
         public boolean closesCase() {
@@ -227,10 +239,11 @@ public record Action(
 
     /** The flag that it sets or clears, which follows it in its batch. */
     public Optional<Event.Flagged> flag() {
-        boolean remove = verb == Verb.UNFLAG_MULE || verb == Verb.UNEXEMPT;
+        boolean remove = verb == Verb.UNFLAG_MULE || verb == Verb.UNEXEMPT || verb == Verb.DISTRUST;
         return switch (verb) {
             case FLAG_MULE, UNFLAG_MULE -> Optional.of(new Event.Flagged(subject, Flag.MULE, remove));
             case EXEMPT, UNEXEMPT -> Optional.of(new Event.Flagged(subject, Flag.EXEMPT_ACCOUNT, remove));
+            case TRUST, DISTRUST -> Optional.of(new Event.Flagged(subject, Flag.TRUSTED, remove));
             default -> Optional.empty();
         };
     }

@@ -124,7 +124,8 @@ final class Sweep {
 
     /** It jumps over the mentions that are kept, which are most of the table. */
     private boolean eraseListed(int shard) {
-        var stops = new Indexes.Worklist.Stopped("").prefix();
+        // The first byte is the kind of list.
+        var stops = Arrays.copyOf(new Indexes.Worklist.Stopped("").prefix(), 1);
         if (Arrays.compareUnsigned(from, Mentions.keyBeyond(cutoff.alerts())) >= 0
                 && Arrays.compareUnsigned(from, stops) < 0) {
             from = stops;

@@ -88,10 +88,15 @@ public final class Indexes {
                 action.subject().packed()));
         if (action.verb().resolvesTransfer()) {
             listsOf(action.subject()).forEach(bank -> list.accept(new Worklist.Resolved(bank), position));
-        } else if (action.verb() == Action.Verb.TAKE || action.verb().closesCase()) {
+        } else if (isWork(action)) {
             list.accept(new Worklist.Worked(), falling(position));
         }
         return facts;
+    }
+
+    /** Whether {@link Worklist.Worked} lists it. */
+    public static boolean isWork(Action action) {
+        return action.verb() == Action.Verb.TAKE || action.verb().closesCase();
     }
 
     /** On the case's shard. */

@@ -11,6 +11,7 @@ import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.SenderView;
@@ -178,6 +179,9 @@ final class ActionRoutes {
         if (flag == null) {
             return actions.act(call, new Actions.Attempt(action, Precondition.NONE), history);
         }
+        if (flag.flag() == Flag.TRUSTED) {
+            Problem.requireFormat6(service.format(), "trusted");
+        }
         long changesSeen = seen.changesThrough(call);
         if (standing.bareFlagAt() > changesSeen) {
             throw Actions.refusal("a flag of this account has been set or cleared since, as reference data");
@@ -188,13 +192,17 @@ final class ActionRoutes {
         }
         Actions.refuseIfMissed(seen.of(call), standing.bearings(), action.verb());
         Actions.refuse(unseen);
-        return (changesSeen == Seen.UNSTATED ? refuseIfUndoing(call, flag) : CompletableFuture.completedFuture(true))
+        // The standing does not date this flag.
+        boolean mayUndo = changesSeen == Seen.UNSTATED || flag.flag() == Flag.TRUSTED;
+        return (mayUndo
+                        ? refuseIfUndoing(call, flag, changesSeen == Seen.UNSTATED ? 0 : changesSeen)
+                        : CompletableFuture.completedFuture(true))
                 .thenCompose(_ -> actions.act(call, new Actions.Attempt(action, standing.precondition()), history));
     }
 
     /** With no view, an action that would undo a change cannot be told from one that was sent before that change. */
-    private CompletionStage<Boolean> refuseIfUndoing(Call call, Event.Flagged wanted) {
-        return call.read(service.results().conflicts(List.of(wanted), SenderView.at(0)), conflicts -> {
+    private CompletionStage<Boolean> refuseIfUndoing(Call call, Event.Flagged wanted, long seen) {
+        return call.read(service.results().conflicts(List.of(wanted), SenderView.at(seen)), conflicts -> {
             conflicts.of(wanted).ifPresent(undone -> {
                 throw Actions.refusal("it could undo a change of " + undone.thing() + Viewpoint.ADVICE);
             });

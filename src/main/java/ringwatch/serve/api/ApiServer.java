@@ -118,6 +118,7 @@ public final class ApiServer implements AutoCloseable {
         new TraceRoutes(service, config.currency()).addTo(routes);
         new BankRoutes(service, config.currency(), config.lineage()).addTo(routes);
         new ReferenceRoutes(service, parser, names, config.currency()).addTo(routes);
+        new ReportRoutes(service, config.currency(), parser.zone()).addTo(routes);
         new ResultRoutes(service, config.lineage()).addTo(routes);
         new RuleRoutes(service, config.currency()).addTo(routes);
         new RetentionRoutes(service, config.currency()).addTo(routes);

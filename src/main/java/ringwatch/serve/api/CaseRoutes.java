@@ -18,6 +18,7 @@ import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
 import ringwatch.serve.casework.FirstWaiting;
 import ringwatch.serve.casework.Listing;
+import ringwatch.serve.casework.Rank;
 import ringwatch.serve.casework.TimeoutQueue;
 
 /** The queues, and the files of cases and transfers. */
@@ -80,10 +81,11 @@ final class CaseRoutes {
                 Choices.one("view", view, List.of(CaseQueue.View.values())),
                 Choices.some(call, "reasons", Reason.alertedIn(service.format())),
                 least == null ? 0 : Amounts.parse(least, currency),
-                call.caller().name());
-        return call.read(service.casework().queue(filter, limit(call, USUAL_ROWS, MAX_ROWS)), rows -> rows)
+                call.caller().name(),
+                bank(call));
+        return call.read(service.casework().queue(filter, start(call), limit(call, USUAL_ROWS, MAX_ROWS)), rows -> rows)
                 .thenCompose(rows -> waitingIfHoldsExpire(call, rows.items())
-                        .thenApply(waiting -> Reply.ok(listing(rows, row -> views.queued(row, waiting)))));
+                        .thenApply(waiting -> Reply.ok(page(rows, row -> views.queued(row, waiting)))));
     }
 
     private CompletionStage<Listing<FirstWaiting>> waitingIfHoldsExpire(Call call, List<CaseQueue.Row> rows) {
@@ -96,7 +98,13 @@ final class CaseRoutes {
     private CompletionStage<Reply> timeouts(Call call) {
         var checks = Choices.some(call, "late_check", List.of(TimeoutQueue.LateCheck.values()));
         int limit = limit(call, USUAL_ROWS, MAX_ROWS);
-        return call.read(service.casework().timeouts(checks, Long.MAX_VALUE, limit), page -> page)
+        return call.read(
+                        service.casework()
+                                .timeouts(
+                                        new TimeoutQueue.Filter(checks, _ -> true, bank(call), start(call)),
+                                        Long.MAX_VALUE,
+                                        limit),
+                        page -> page)
                 .thenCompose(page -> timeouts(call, page));
     }
 
@@ -105,7 +113,7 @@ final class CaseRoutes {
         var seen = new Seen(page.read().position(), page.read().alerts(), page.checkedThrough(), 0, null);
         return WithdrawnEvidence.read(service, call, files.toList())
                 .thenApply(withdrawn -> Reply.ok(json -> {
-                    listing(page.rows(), row -> views.timeout(call, row, withdrawn))
+                    page(page.rows(), row -> views.timeout(call, row, withdrawn))
                             .write(json);
                     seen.asMember(call).write(json);
                     json.writeNumberProperty("checked_through", page.checkedThrough());
@@ -150,6 +158,36 @@ final class CaseRoutes {
             Json.objects(json, "items", listing.items(), view);
             json.writeBooleanProperty("complete", listing.complete());
         };
+    }
+
+    private <T> Json.Members page(Listing<T> listing, Function<T, Json.Members> view) {
+        var next = service.format() < 6 ? null : listing.next();
+        return json -> {
+            listing(listing, view).write(json);
+            json.writeStringProperty(
+                    "next",
+                    next == null ? null : Long.toHexString(next.major()) + "." + Long.toHexString(next.minor()));
+        };
+    }
+
+    private Rank start(Call call) {
+        var text = call.query("after");
+        if (text == null) {
+            return Rank.FIRST;
+        }
+        Problem.requireFormat6(service.format(), "after");
+        if (!text.matches("[0-7]?[0-9a-f]{1,15}\\.[0-9a-f]{1,15}")) {
+            throw Cursors.bad("after", text);
+        }
+        var parts = text.split("\\.", 2);
+        return new Rank(Long.parseLong(parts[0], 16), Long.parseLong(parts[1], 16));
+    }
+
+    private String bank(Call call) {
+        if (!call.bank().isEmpty()) {
+            Problem.requireFormat6(service.format(), "bank");
+        }
+        return call.bank();
     }
 
     private static int limit(Call call, int usual, int most) {

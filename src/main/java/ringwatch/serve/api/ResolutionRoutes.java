@@ -143,8 +143,7 @@ final class ResolutionRoutes {
         Function<Predicate<TransferFile>, CompletionStage<Listing<TimeoutQueue.Row>>> release = among -> call.read(
                         service.casework()
                                 .timeouts(
-                                        List.of(TimeoutQueue.LateCheck.CLEAN),
-                                        among,
+                                        new TimeoutQueue.Filter(List.of(TimeoutQueue.LateCheck.CLEAN), among),
                                         seen.checkedThrough(),
                                         BulkResolution.MAX_PER_BATCH),
                         TimeoutQueue.Page::rows)

@@ -19,6 +19,8 @@ import ringwatch.base.model.Reason;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.casework.Bearing.Warning;
+import ringwatch.serve.query.AccountLookup;
+import ringwatch.store.reference.AccountState;
 import ringwatch.store.reference.FlagState;
 
 /**
@@ -57,7 +59,7 @@ public record AccountStanding(
                                 .toList())));
     }
 
-    /** Of the accounts whose mule flag some of the rows would remove, or that they would exempt. A row that changes nothing is left out. */
+    /** Of the accounts whose mule flag some of the rows would remove, or that they would exempt or trust. A row that changes nothing is left out. */
     static void readLoosenedBy(
             Archive archive,
             Reads reads,
@@ -65,15 +67,17 @@ public record AccountStanding(
             Requests asked,
             ReadMark mark,
             Consumer<Map<Event.Flagged, AccountStanding>> done) {
-        reads.<Event.Flagged, Standing.Flags>askAll(
+        reads.<Event.Flagged, AccountState>askAll(
                 rows,
                 row -> archive.keys.shard(row.subject()),
-                row -> new Archive.FlagsOf(row.subject(), mark.position()),
+                row -> new AccountLookup.StateOf(row.subject(), mark.position()),
                 flags -> {
                     var changes = IntStream.range(0, rows.size())
                             .filter(i -> rows.get(i).flag() == Flag.MULE
                                     ? flags.get(i).mule().set()
-                                    : !flags.get(i).exempt().set())
+                                    : rows.get(i).flag() == Flag.TRUSTED
+                                            ? !flags.get(i).trusted()
+                                            : !flags.get(i).exempt().set())
                             .mapToObj(rows::get)
                             .distinct()
                             .toList();

@@ -249,21 +249,34 @@ final class Archive {
     }
 
     TransferFile transfer(int shard, long position) {
+        return withAlerts(shard, withoutAlerts(shard, position));
+    }
+
+    /** That is enough to tell whether it waits. */
+    TransferFile withoutAlerts(int shard, long position) {
         var payment = Transfers.at(facts, shard, position);
         var number = facts.get(shard, Table.ROWS, FactKey.of(position));
         var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
-        var history = historyOfTransfer(payment.transfer().id(), position);
-        var weak = AlertSink.weakOf(facts, shard, position, Long.MAX_VALUE);
+        return new TransferFile(
+                new StoredTransfer(position, payment, row == null ? null : RowSink.rowIn(row)),
+                List.of(),
+                List.of(),
+                historyOfTransfer(payment.transfer().id(), position),
+                new OutcomeHistory(OutcomeSink.of(facts, shard, position, LAST_POSITION)));
+    }
+
+    TransferFile withAlerts(int shard, TransferFile bare) {
+        var weak = AlertSink.weakOf(facts, shard, bare.position(), Long.MAX_VALUE);
         var opened = weak.stream()
-                .filter(alert -> history.hasOpened(alert.number()))
+                .filter(alert -> bare.history().hasOpened(alert.number()))
                 .map(alert ->
                         new Indexes.Finding(alert.evidence().kind(), OpenedCases.idOf(alert), alert.number(), false));
         return new TransferFile(
-                new StoredTransfer(position, payment, row == null ? null : RowSink.rowIn(row)),
-                Stream.concat(findings(shard, position).stream(), opened).toList(),
+                bare.stored(),
+                Stream.concat(findings(shard, bare.position()).stream(), opened).toList(),
                 weak,
-                history,
-                new OutcomeHistory(OutcomeSink.of(facts, shard, position, LAST_POSITION)));
+                bare.history(),
+                bare.outcomes());
     }
 
     /** The strong alerts of the transfer at a position. */

@@ -113,16 +113,45 @@ public final class BankAlerts {
             Inquiries.Moment moment,
             BooleanSupplier timeIsUp,
             Consumer<Read<Results.Page<Item>>> done) {
+        ifKept(after, moment, done, () -> {
+            var start = new Start(bank, after);
+            long passed = Math.clamp(
+                    unfinished.getOrDefault(start, after), moment.cutoff().alerts(), moment.alerts());
+            new Search(reads, start, moment.alerts(), limit, timeIsUp, done).step(passed);
+        });
+    }
+
+    /** The hub's share, which is all. */
+    void strong(Reads reads, long after, int limit, Inquiries.Moment moment, Consumer<Read<Results.Page<Alert>>> done) {
+        ifKept(
+                after,
+                moment,
+                done,
+                () -> gather(
+                        reads,
+                        Math.max(after, moment.cutoff().alerts()),
+                        moment.alerts(),
+                        limit,
+                        page -> done.accept(new Read.Found<>(page))));
+    }
+
+    private static <T> void ifKept(
+            long after, Inquiries.Moment moment, Consumer<Read<Results.Page<T>>> done, Runnable then) {
         long forgotten = moment.cutoff().alerts();
         if (after > moment.alerts()) {
             done.accept(new Read.Missing<>());
         } else if (after != 0 && Math.max(0, after) < forgotten) {
             done.accept(new Read.Found<>(new Results.Page<>(List.of(), forgotten, true)));
         } else {
-            var start = new Start(bank, after);
-            long passed = Math.clamp(unfinished.getOrDefault(start, after), forgotten, moment.alerts());
-            new Search(reads, start, moment.alerts(), limit, timeIsUp, done).step(passed);
+            then.run();
         }
+    }
+
+    private void gather(Reads reads, long after, long through, int limit, Consumer<Results.Page<Alert>> then) {
+        new ListMerge<Hit, Hits>(reads, limit, hits -> then.accept(hits.asPage(limit, through, Hit::alert)))
+                .gather(
+                        ListMerge.everyShard(archive.keys, (from, wanted) -> new Scan(through, from, wanted)),
+                        Rank.of(after + 1));
     }
 
     private final class Search {
@@ -163,11 +192,7 @@ public final class BankAlerts {
         }
 
         void step(long after) {
-            new ListMerge<Hit, Hits>(
-                            reads, ALERTS_PER_STEP, hits -> sift(hits.asPage(ALERTS_PER_STEP, through, Hit::alert)))
-                    .gather(
-                            ListMerge.everyShard(archive.keys, (from, wanted) -> new Scan(through, from, wanted)),
-                            Rank.of(after + 1));
+            gather(reads, after, through, ALERTS_PER_STEP, this::sift);
         }
 
         private void sift(Results.Page<Alert> all) {

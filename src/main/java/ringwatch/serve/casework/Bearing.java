@@ -57,8 +57,17 @@ public record Bearing(long position, long alert, String by, Warning warning, Str
                         case TAKE, REOPEN -> stands ? Warning.BOTH : Warning.NONE;
                         case FALSE_ALARM -> stands ? Warning.REJECTION : Warning.NONE;
                         // A confirmation and a flag are objections, or are weighed as flags.
-                        case PUT_BACK, CONFIRM, RELEASE, REJECT, OPEN_CASE, FLAG_MULE, UNFLAG_MULE, EXEMPT, UNEXEMPT ->
-                            Warning.NONE;
+                        case PUT_BACK,
+                                CONFIRM,
+                                RELEASE,
+                                REJECT,
+                                OPEN_CASE,
+                                FLAG_MULE,
+                                UNFLAG_MULE,
+                                EXEMPT,
+                                UNEXEMPT,
+                                TRUST,
+                                DISTRUST -> Warning.NONE;
                     });
         });
     }

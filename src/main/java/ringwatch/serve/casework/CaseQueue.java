@@ -3,13 +3,16 @@ package ringwatch.serve.casework;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -27,6 +30,9 @@ public final class CaseQueue {
     /** Most closed cases have no waiting transfer, so many are asked for to find a few. */
     private static final int MIN_CLOSED_PER_QUESTION = 100;
 
+    /** Of one case, to tell whether it belongs on a page. */
+    private static final int MAX_ALERTS_READ = 10_000;
+
     /** Which cases, and in what order. */
     public enum View {
         LARGEST,
@@ -40,8 +46,31 @@ public final class CaseQueue {
         UNRESOLVED
     }
 
-    /** The reasons and the amount are those of an alert. They do not narrow the last three views. */
-    public record Filter(View view, List<Reason> reasons, long minAmountMinor, String asker) {}
+    /** The reasons and the amount are those of an alert. They do not narrow the last three views. The paying bank does, unless it is empty. */
+    public record Filter(
+            View view,
+            List<Reason> reasons,
+            long minAmountMinor,
+            String asker,
+            @Since(6) String bank) {
+        public Filter(View view, List<Reason> reasons, long minAmountMinor, String asker) {
+            this(view, reasons, minAmountMinor, asker, "");
+        }
+
+        boolean passes(Alert alert) {
+            return alert.amountMinor() >= minAmountMinor
+                    && reasons.contains(alert.evidence().kind())
+                    && isOfBank(alert);
+        }
+
+        boolean isOfBank(Alert alert) {
+            return bank.isEmpty() || bank.equals(Indexes.bankOf(alert.transfer()));
+        }
+
+        boolean goesByAlerts() {
+            return view == View.LARGEST || view == View.OLDEST || view == View.NEWEST;
+        }
+    }
 
     /** A case, and the alert that it is listed for. */
     public record Row(CaseState state, Alert alert) {}
@@ -61,6 +90,9 @@ public final class CaseQueue {
     @WireId(701)
     record RowOf(String caseId, long number, boolean orLarger, long through) implements Question.Query<Row> {}
 
+    @WireId(751)
+    record Belongs(String caseId, Filter filter, Rank start, long through) implements Question.Query<Boolean> {}
+
     private final Archive archive;
     final WaitingTransfers waiting;
     private final ShardMemory<PassedAlerts> passedAlerts;
@@ -78,6 +110,7 @@ public final class CaseQueue {
     void serve(Answers answers) {
         answers.serve(Scan.class, Hits.class, this::scan);
         answers.serve(RowOf.class, Row.class, this::row);
+        answers.serve(Belongs.class, Boolean.class, this::belongs);
     }
 
     void onChanged(String caseId) {
@@ -95,10 +128,31 @@ public final class CaseQueue {
         return new Row(CaseState.read(archive, shard, ask.caseId, ask.through), alert);
     }
 
-    void list(Reads reads, Filter filter, long through, int limit, Consumer<Listing<Row>> done) {
+    /** A case has many entries in an index, so one from a page's start on may be of a case that an earlier page had. */
+    private boolean belongs(int shard, Belongs ask) {
+        var filter = ask.filter;
+        var history = archive.history(Action.Target.CASE, Name.of(ask.caseId));
+        Function<Long, Stream<Alert>> alertsAbove =
+                after -> archive.alertNumbers(shard, ask.caseId, after, ask.through, MAX_ALERTS_READ).stream()
+                        .map(number -> archive.alert(shard, ask.caseId, number));
+        if (filter.goesByAlerts()) {
+            long closed = CaseState.closedThrough(archive, shard, ask.caseId, history, ask.through);
+            return alertsAbove
+                    .apply(filter.view == View.NEWEST ? Math.max(closed, Indexes.falling(ask.start.major())) : closed)
+                    .noneMatch(alert -> filter.passes(alert)
+                            && PassedAlerts.rankIn(filter.view, alert).compareTo(ask.start) < 0);
+        }
+        return history.entries().stream()
+                        .filter(entry -> Indexes.isWork(entry.action()))
+                        .noneMatch(entry -> Indexes.falling(entry.position()) < ask.start.major())
+                && (filter.bank.isEmpty() || alertsAbove.apply(0L).anyMatch(filter::isOfBank));
+    }
+
+    void list(Reads reads, Filter filter, Rank start, long through, int limit, Consumer<Listing<Row>> done) {
         // Each reason has an index by value of its own, so that a rare one is not buried under the common ones.
         var filters = filter.view == View.LARGEST
-                ? filter.reasons.stream().map(one -> new Filter(filter.view, List.of(one), filter.minAmountMinor, ""))
+                ? filter.reasons.stream()
+                        .map(one -> new Filter(filter.view, List.of(one), filter.minAmountMinor, "", filter.bank))
                 : Stream.of(filter);
         var sources = filters.flatMap(
                         part -> ListMerge.<Hits>everyShard(
@@ -107,17 +161,30 @@ public final class CaseQueue {
                 .toList();
         var search = waiting.new Search(reads, through);
         boolean byLargest = filter.view == View.MINE || filter.view == View.CLOSED;
-        new ListMerge<Hit, Hits>(
-                        reads,
-                        limit + 1,
-                        filter.view == View.UNRESOLVED ? search::sift : (hits, then) -> then.accept(hits),
-                        hits -> reads.<Hit, Row>askAll(
-                                hits.items(),
-                                hit -> AlertSink.shardOf(archive.keys, hit.caseId),
-                                hit -> new RowOf(hit.caseId, hit.number, byLargest, through),
-                                rows -> done.accept(new Listing<>(rows, hits.gaveUpAt() == null && search.isComplete())
-                                        .first(limit))))
-                .gather(sources, Rank.FIRST);
+        ListMerge.Sieve<Hit> ofView = filter.view == View.UNRESOLVED ? search::sift : (hits, then) -> then.accept(hits);
+        ListMerge.Sieve<Hit> ofPage = (hits, then) -> reads.<Hit, Boolean>askAll(
+                hits,
+                hit -> AlertSink.shardOf(archive.keys, hit.caseId),
+                hit -> new Belongs(hit.caseId, filter, start, through),
+                belongs -> ofView.sift(
+                        IntStream.range(0, hits.size())
+                                .filter(belongs::get)
+                                .mapToObj(hits::get)
+                                .toList(),
+                        then));
+        boolean allBelong = start.equals(Rank.FIRST) && (filter.bank.isEmpty() || filter.goesByAlerts());
+        new ListMerge<Hit, Hits>(reads, limit + 1, allBelong ? ofView : ofPage, hits -> {
+                    var listed = hits.asListing(limit);
+                    reads.<Hit, Row>askAll(
+                            listed.items(),
+                            hit -> AlertSink.shardOf(archive.keys, hit.caseId),
+                            hit -> new RowOf(hit.caseId, hit.number, byLargest, through),
+                            rows -> done.accept(
+                                    search.isComplete()
+                                            ? new Listing<>(rows, listed.complete(), listed.next())
+                                            : new Listing<>(rows, false, start)));
+                })
+                .gather(sources, start);
     }
 
     private Hits scan(int shard, Scan scan) {

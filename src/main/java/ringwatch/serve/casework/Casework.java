@@ -72,21 +72,16 @@ public final class Casework {
                 front.loop);
     }
 
-    public CompletableFuture<Read<Listing<CaseQueue.Row>>> queue(CaseQueue.Filter filter, int limit) {
+    public CompletableFuture<Read<Listing<CaseQueue.Row>>> queue(CaseQueue.Filter filter, Rank start, int limit) {
         return inquiries.ofShards(
-                (moment, reads, done) -> readers.cases.list(reads, filter, moment.alerts(), limit, found(done)));
+                (moment, reads, done) -> readers.cases.list(reads, filter, start, moment.alerts(), limit, found(done)));
     }
 
     /** A transfer above {@code checkedThrough} counts as still being checked, even if its check has ended. */
     public CompletableFuture<Read<TimeoutQueue.Page>> timeouts(
-            List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
-        return timeouts(checks, _ -> true, checkedThrough, limit);
-    }
-
-    public CompletableFuture<Read<TimeoutQueue.Page>> timeouts(
-            List<TimeoutQueue.LateCheck> checks, Predicate<TransferFile> among, long checkedThrough, int limit) {
-        return afterChecks(checked -> (moment, reads, done) -> readers.timeouts.list(
-                reads, checks, among, checked.atMost(checkedThrough), moment, limit, found(done)));
+            TimeoutQueue.Filter filter, long checkedThrough, int limit) {
+        return afterChecks(checked -> (moment, reads, done) ->
+                readers.timeouts.list(reads, filter, checked.atMost(checkedThrough), moment, limit, found(done)));
     }
 
     /** The rules as far as this node has followed the log. Does not wait. */
@@ -295,6 +290,12 @@ public final class Casework {
                                 : trace));
     }
 
+    /** The feed of alerts without the weak ones, and with the same cursors. */
+    public CompletableFuture<Read<Results.Page<Alert>>> strongAlerts(long after, int limit) {
+        return inquiries.ofShards(
+                (moment, reads, done) -> readers.bankAlerts.strong(reads, after, limit, moment, done));
+    }
+
     /** A page of the strong alerts on one bank's accounts. Its cursors are those of the feed of alerts. */
     public CompletableFuture<Read<Results.Page<BankAlerts.Item>>> alertsOfBank(String bank, long after, int limit) {
         var timeIsUp = inquiries.timeToWrapUp();
@@ -309,6 +310,27 @@ public final class Casework {
                 ledger -> ledger.savedBefore(6),
                 oldThrough -> (moment, reads, done) -> readers.waiting.page(
                         reads, new Waiting.Query(bank, oldThrough, moment, timeIsUp), after, limit, done));
+    }
+
+    /** Tells whether it has counted all before its time was up. Each round is a query of its own, and counts on the query loop. */
+    public CompletableFuture<Read<Boolean>> count(Census.Scope scope, long patienceNanos, Consumer<Census.Item> count) {
+        long endNanos = front.loop.nowNanos() + patienceNanos;
+        return after(
+                inquiries.<Long, List<Census.Scan>>ofShards(
+                        ledger -> ledger.savedBefore(6),
+                        oldThrough -> (moment, reads, done) -> Census.ask(
+                                reads, readers.census.firstRound(scope, oldThrough, moment), count, found(done))),
+                round -> countOn(round, endNanos, count));
+    }
+
+    private CompletableFuture<Read<Boolean>> countOn(
+            List<Census.Scan> round, long endNanos, Consumer<Census.Item> count) {
+        return round.isEmpty() || front.loop.nowNanos() - endNanos > 0
+                ? CompletableFuture.completedFuture(new Read.Found<>(round.isEmpty()))
+                : after(
+                        inquiries.<List<Census.Scan>>ofShards(
+                                (_, reads, done) -> Census.ask(reads, round, count, found(done))),
+                        next -> countOn(next, endNanos, count));
     }
 
     public CompletableFuture<Read<AccountBanks>> banksOf(List<Name> accounts) {

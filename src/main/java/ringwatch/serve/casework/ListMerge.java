@@ -48,6 +48,15 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
 
     /** The first items of the list. If it gave up, some from that rank on may be missing. */
     record Gathered<T extends Item>(List<T> items, @Nullable Rank gaveUpAt) {
+        /** For a queue. It must have gathered one more than the limit, to tell whether more follow. */
+        Listing<T> asListing(int limit) {
+            var next = items.size() > limit
+                            && (gaveUpAt == null || items.get(limit).rank().compareTo(gaveUpAt) < 0)
+                    ? items.get(limit).rank()
+                    : gaveUpAt;
+            return new Listing<>(items.stream().limit(limit).toList(), next == null, next);
+        }
+
         /** For a feed whose ranks are its cursors. It leaves out what may not be the next. */
         <R> Results.Page<R> asPage(int limit, long through, Function<T, R> content) {
             long sureThrough = gaveUpAt == null ? through : gaveUpAt.major() - 1;

@@ -70,9 +70,19 @@ final class OpenAlertScan {
         var first = FactKey.of(FactKey.of(prefix, from.major()), from.minor());
         archive.facts.scan(shard, Table.WORKLISTS, prefix, first, (key, value) -> {
             var rank = new Rank(ByteBuffer.wrap(key).getLong(prefix.length), FactKey.number(key));
+            var hit = new Hit(rank, new String(value, UTF_8), rank.minor());
             return Indexes.falling(rank.major()) >= filter.minAmountMinor()
-                    && visit(new Hit(rank, new String(value, UTF_8), rank.minor()), true);
+                    && visit(hit, filter.bank().isEmpty() || isOfBank(hit));
         });
+    }
+
+    /** The index by value does not say. */
+    private boolean isOfBank(Hit hit) {
+        return OpenedCases.isId(hit.caseId())
+                ? OpenedCases.alertOf(archive.facts, shard, hit.caseId())
+                        .filter(filter::isOfBank)
+                        .isPresent()
+                : filter.isOfBank(archive.alert(shard, hit.caseId(), hit.number()));
     }
 
     /** Weak alerts leave gaps of any length, so a stretch grows while it has few and shrinks if it has too many. */
@@ -103,10 +113,7 @@ final class OpenAlertScan {
 
     private boolean visit(Alert alert) {
         var caseId = alert.evidence().weak() ? OpenedCases.idOf(alert) : alert.caseId();
-        return visit(
-                new Hit(PassedAlerts.rankIn(filter.view(), alert), caseId, alert.number()),
-                alert.amountMinor() >= filter.minAmountMinor()
-                        && filter.reasons().contains(alert.evidence().kind()));
+        return visit(new Hit(PassedAlerts.rankIn(filter.view(), alert), caseId, alert.number()), filter.passes(alert));
     }
 
     /** Tells whether to go on with the next alert. */

@@ -26,10 +26,13 @@ final class PassedAlerts {
     private static final int MAX_FILTERS = 16;
 
     /** The least amount only ends a scan of the largest, so all such scans share their runs. */
-    private record Index(View view, List<Reason> reasons, long minAmountMinor) {
+    private record Index(View view, List<Reason> reasons, long minAmountMinor, String bank) {
         static Index of(CaseQueue.Filter filter) {
             return new Index(
-                    filter.view(), filter.reasons(), filter.view() == View.LARGEST ? 0 : filter.minAmountMinor());
+                    filter.view(),
+                    filter.reasons(),
+                    filter.view() == View.LARGEST ? 0 : filter.minAmountMinor(),
+                    filter.bank());
         }
     }
 

@@ -13,6 +13,7 @@ public final class Readers {
     final Standings standings;
     final TimeoutQueue timeouts;
     final Waiting waiting;
+    final Census census;
     final Timeouts lateChecks;
     final Resolutions resolutions;
     final Neighbours neighbours;
@@ -32,6 +33,7 @@ public final class Readers {
         var stops = new StopLists(archive, holdings);
         timeouts = new TimeoutQueue(archive, standings, stops);
         waiting = new Waiting(archive, stops);
+        census = new Census(archive, stops);
         lateChecks = new Timeouts(archive, standings);
         resolutions = new Resolutions(archive, citingCases);
         neighbours = new Neighbours(archive, edges);
@@ -53,6 +55,7 @@ public final class Readers {
         citingCases.serve(answers);
         timeouts.serve(answers);
         waiting.serve(answers);
+        census.serve(answers);
         lateChecks.serve(answers);
         resolutions.serve(answers);
         neighbours.serve(answers);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.cluster.ledger.Ledger;
@@ -76,7 +77,10 @@ record Requests(Map<Thing.Actions, List<Approvals.Entry>> bySubject, int format)
         if (change instanceof Event.Acted(var action)) {
             return action.flag().map(Requests::wishOf).orElse("to release " + action.subject());
         } else if (change instanceof Event.Flagged flag) {
-            return (flag.remove() ? "to remove the mule flag of " : "to exempt ") + flag.subject();
+            return (flag.remove()
+                            ? "to remove the mule flag of "
+                            : flag.flag() == Flag.TRUSTED ? "to trust " : "to exempt ")
+                    + flag.subject();
         }
         return "to record an outcome of the transfer";
     }

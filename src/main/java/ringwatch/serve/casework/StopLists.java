@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.Movement;
@@ -16,7 +17,7 @@ final class StopLists {
     private static final int MAX_LISTS = 256;
     private static final int RUNS_OF_A_BANK = 256;
 
-    /** The order is that of {@link Waiting}'s cursors. */
+    /** The order is that of {@link Waiting}'s cursors, and part of the format. */
     enum Source {
         /** By the numbers of their rows. */
         TIMEOUTS,
@@ -39,19 +40,71 @@ final class StopLists {
         this.resolved = new ShardMemory<>(holdings, _ -> new ConcurrentHashMap<>());
     }
 
-    /**
-     * Gives the scan those that wait, and seeks again after each run that it can jump over. An entry stays for as long as its transfer,
-     * which a slow check keeps longer than its row is in the feed.
-     */
-    <T> void scan(
+    /** Gives the scan those that wait, without their alerts. */
+    <T> void waiting(
             int shard,
             Wanted wanted,
             Rank from,
             BoundedScan<T> scan,
             BiFunction<Rank, TransferFile, Optional<T>> item) {
-        var bank = wanted.source == Source.STOPPED ? wanted.bank : "";
-        var runs = runsOf(shard, wanted.source, bank);
-        var prefix = wanted.source == Source.STOPPED ? new Indexes.Worklist.Stopped(bank).prefix() : FactKey.NONE;
+        walk(shard, wanted, from, file -> file.movement() == Movement.WAITING, runsOf(shard, wanted), scan, item);
+    }
+
+    /** The same for a reader of all three sources, who gets each stopped transfer from only one. */
+    <T> void once(
+            int shard,
+            Wanted wanted,
+            boolean onlyWaiting,
+            Rank from,
+            BoundedScan<T> scan,
+            BiFunction<Rank, TransferFile, Optional<T>> item) {
+        long lastRow = wanted.source == Source.STOPPED ? Long.MAX_VALUE : firstListedRow(shard) - 1;
+        var old = new Wanted(
+                wanted.source,
+                wanted.bank,
+                wanted.source == Source.TIMEOUTS ? Math.min(lastRow, wanted.through) : wanted.through);
+        BiFunction<Rank, TransferFile, Optional<T>> ifOwn =
+                (rank, file) -> wanted.source != Source.ALERTED || isOnlyAlerted(shard, file, lastRow)
+                        ? item.apply(rank, file)
+                        : Optional.empty();
+        if (onlyWaiting) {
+            waiting(shard, old, from, scan, ifOwn);
+        } else {
+            walk(shard, old, from, _ -> true, new Runs<>(), scan, ifOwn);
+        }
+    }
+
+    private boolean isOnlyAlerted(int shard, TransferFile file, long lastRow) {
+        var row = file.stored().row();
+        var number = archive.facts.get(shard, Table.ROWS, FactKey.of(file.position()));
+        return row != null
+                && file.wasStopped()
+                && !row.timedOut()
+                && number != null
+                && FactKey.number(number) <= lastRow;
+    }
+
+    long firstListedRow(int shard) {
+        long[] first = {Long.MAX_VALUE};
+        var prefix = new Indexes.Worklist.Stopped("").prefix();
+        archive.facts.scanNumbers(shard, Table.WORKLISTS, prefix, 0, Long.MAX_VALUE, (key, _) -> {
+            first[0] = FactKey.number(key);
+            return false;
+        });
+        return first[0];
+    }
+
+    /** Seeks again after each run that it can jump over. An entry stays for as long as its transfer, which a slow check keeps longer than its row is in the feed. */
+    private <T> void walk(
+            int shard,
+            Wanted wanted,
+            Rank from,
+            Predicate<TransferFile> counts,
+            Runs<Long> runs,
+            BoundedScan<T> scan,
+            BiFunction<Rank, TransferFile, Optional<T>> item) {
+        var prefix =
+                wanted.source == Source.STOPPED ? new Indexes.Worklist.Stopped(wanted.bank).prefix() : FactKey.NONE;
         var table = switch (wanted.source) {
             case TIMEOUTS -> Table.TIMEOUTS;
             case ALERTED -> Table.TRANSFER_ALERTS;
@@ -66,7 +119,8 @@ final class StopLists {
                     return number <= wanted.through;
                 }
                 boolean looked = scan.step(Rank.of(number), () -> {
-                    var file = ifWaiting(shard, wanted.source == Source.ALERTED ? number : FactKey.number(value));
+                    var file = ifKept(shard, wanted.source == Source.ALERTED ? number : FactKey.number(value))
+                            .filter(counts);
                     runs.add(after[0], file.isEmpty() ? number : number - 1);
                     return file.filter(it -> wanted.bank.isEmpty()
                                     || wanted.bank.equals(
@@ -80,18 +134,19 @@ final class StopLists {
         }
     }
 
-    private Optional<TransferFile> ifWaiting(int shard, long position) {
+    private Optional<TransferFile> ifKept(int shard, long position) {
         return position <= archive.facts.cutoff().records()
                 ? Optional.empty()
-                : Optional.of(archive.transfer(shard, position)).filter(file -> file.movement() == Movement.WAITING);
+                : Optional.of(archive.withoutAlerts(shard, position));
     }
 
-    private Runs<Long> runsOf(int shard, Source source, String bank) {
+    private Runs<Long> runsOf(int shard, Wanted wanted) {
+        var bank = wanted.source == Source.STOPPED ? wanted.bank : "";
         var lists = resolved.of(shard);
         if (lists.size() > MAX_LISTS) {
             lists.keySet().removeIf(list -> !list.bank.isEmpty());
         }
         return lists.computeIfAbsent(
-                new Wanted(source, bank, 0), _ -> bank.isEmpty() ? new Runs<>() : new Runs<>(RUNS_OF_A_BANK));
+                new Wanted(wanted.source, bank, 0), _ -> bank.isEmpty() ? new Runs<>() : new Runs<>(RUNS_OF_A_BANK));
     }
 }

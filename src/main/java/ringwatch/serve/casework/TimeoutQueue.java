@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -32,6 +33,13 @@ public final class TimeoutQueue {
         }
     }
 
+    /** The bank is empty for all. */
+    public record Filter(List<LateCheck> checks, Predicate<TransferFile> among, String bank, Rank start) {
+        public Filter(List<LateCheck> checks, Predicate<TransferFile> among) {
+            this(checks, among, "", Rank.FIRST);
+        }
+    }
+
     /** A transfer in the queue. */
     public record Row(Standing standing, LateCheck check) {}
 
@@ -40,8 +48,12 @@ public final class TimeoutQueue {
 
     /** The checks of all transfers through {@code checkedThrough} have ended, and their alerts are stored. */
     @WireId(710)
-    record Scan(List<LateCheck> wantedChecks, long checkedThrough, Rank from, int wanted)
-            implements Question.Query<Hits> {}
+    record Scan(
+            List<LateCheck> wantedChecks,
+            long checkedThrough,
+            Rank from,
+            int wanted,
+            @Since(6) String bank) implements Question.Query<Hits> {}
 
     record Hit(Rank rank, TransferFile file) implements ListMerge.Item {}
 
@@ -62,15 +74,9 @@ public final class TimeoutQueue {
         answers.serve(Scan.class, Hits.class, this::scan);
     }
 
-    void list(
-            Reads reads,
-            List<LateCheck> checks,
-            Predicate<TransferFile> among,
-            Checked checked,
-            Inquiries.Moment moment,
-            int limit,
-            Consumer<Page> done) {
+    void list(Reads reads, Filter filter, Checked checked, Inquiries.Moment moment, int limit, Consumer<Page> done) {
         long checkedThrough = checked.through();
+        var checks = filter.checks;
         var onShards = checks.stream()
                 .map(check -> check == LateCheck.FLAGGED ? LateCheck.CLEAN : check)
                 .toList();
@@ -81,7 +87,7 @@ public final class TimeoutQueue {
                 standings.read(reads, hits.stream().map(Hit::file).toList(), checked, moment, found -> {
                     for (int i = 0; i < hits.size(); i++) {
                         var row = rowOf(found.get(i), checkedThrough);
-                        if (checks.contains(row.check) && among.test(row.standing.file())) {
+                        if (checks.contains(row.check) && filter.among.test(row.standing.file())) {
                             rows.put(hits.get(i).rank, row);
                         }
                     }
@@ -90,9 +96,10 @@ public final class TimeoutQueue {
                             .toList());
                 });
         new ListMerge<Hit, Hits>(reads, limit + 1, sieve, hits -> {
-                    var page = hits.items().stream().map(hit -> Objects.requireNonNull(rows.get(hit.rank)));
+                    var listed = hits.asListing(limit);
+                    var page = listed.items().stream().map(hit -> Objects.requireNonNull(rows.get(hit.rank)));
                     done.accept(new Page(
-                            new Listing<>(page.toList(), hits.gaveUpAt() == null).first(limit),
+                            new Listing<>(page.toList(), listed.complete(), listed.next()),
                             ReadMark.of(moment),
                             checkedThrough));
                 })
@@ -103,8 +110,9 @@ public final class TimeoutQueue {
                                         onShards,
                                         checkedThrough,
                                         from,
-                                        from.equals(Rank.FIRST) ? wanted : Math.max(wanted, least))),
-                        Rank.FIRST);
+                                        from.equals(filter.start) ? wanted : Math.max(wanted, least),
+                                        filter.bank)),
+                        filter.start);
     }
 
     private static Row rowOf(Standing standing, long checkedThrough) {
@@ -114,13 +122,13 @@ public final class TimeoutQueue {
 
     private Hits scan(int shard, Scan scan) {
         var hits = new BoundedScan<Hit>(scan.wanted);
-        lists.scan(
+        lists.waiting(
                 shard,
-                new StopLists.Wanted(StopLists.Source.TIMEOUTS, "", Long.MAX_VALUE),
+                new StopLists.Wanted(StopLists.Source.TIMEOUTS, scan.bank, Long.MAX_VALUE),
                 scan.from,
                 hits,
-                (rank, file) -> Optional.of(new Hit(rank, file))
-                        .filter(_ -> scan.wantedChecks.contains(checkOf(file, scan.checkedThrough))));
+                (rank, bare) -> Optional.of(new Hit(rank, archive.withAlerts(shard, bare)))
+                        .filter(hit -> scan.wantedChecks.contains(checkOf(hit.file, scan.checkedThrough))));
         return new Hits(hits.items(), hits.next());
     }
 

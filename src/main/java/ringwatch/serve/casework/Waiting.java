@@ -9,14 +9,11 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
-import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.serve.casework.StopLists.Source;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.serve.query.Read;
 import ringwatch.serve.query.Results;
-import ringwatch.store.FactKey;
-import ringwatch.store.Table;
 
 /**
  * The transfers that wait, of one bank or of all, in the order of their decisions. Those that were stopped before format 6 come first,
@@ -93,36 +90,8 @@ final class Waiting {
     }
 
     private Hits scan(int shard, Scan ask) {
-        var source = ask.list.source();
-        long lastRow = source == Source.STOPPED ? Long.MAX_VALUE : firstListedRow(shard) - 1;
-        var list = new StopLists.Wanted(
-                source,
-                ask.list.bank(),
-                source == Source.TIMEOUTS ? Math.min(lastRow, ask.list.through()) : ask.list.through());
         var hits = new BoundedScan<Hit>(ask.wanted);
-        lists.scan(
-                shard,
-                list,
-                ask.from,
-                hits,
-                (rank, file) -> Optional.of(new Hit(rank, file.stored()))
-                        .filter(_ -> source != Source.ALERTED || isOnlyAlerted(shard, file, lastRow)));
+        lists.once(shard, ask.list, true, ask.from, hits, (rank, file) -> Optional.of(new Hit(rank, file.stored())));
         return new Hits(hits.items(), hits.next());
-    }
-
-    private boolean isOnlyAlerted(int shard, TransferFile file, long lastRow) {
-        var row = file.stored().row();
-        var number = archive.facts.get(shard, Table.ROWS, FactKey.of(file.position()));
-        return row != null && !row.timedOut() && number != null && FactKey.number(number) <= lastRow;
-    }
-
-    private long firstListedRow(int shard) {
-        long[] first = {Long.MAX_VALUE};
-        var prefix = new Indexes.Worklist.Stopped("").prefix();
-        archive.facts.scanNumbers(shard, Table.WORKLISTS, prefix, 0, Long.MAX_VALUE, (key, _) -> {
-            first[0] = FactKey.number(key);
-            return false;
-        });
-        return first[0];
     }
 }

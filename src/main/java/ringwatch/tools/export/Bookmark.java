@@ -112,7 +112,7 @@ record Bookmark(
         for (var page : pages) {
             var feed = page.feed();
             var old = mark(feed).orElse(new Mark(page.next(), 0, null, 0, ""));
-            int items = page.items().size();
+            int items = page.read().size();
             var cursor = CaseCursor.parse(page.next());
             if (!cursor.rest().isEmpty()) {
                 marks.put(OPENED_CASES, new Mark(Long.toString(cursor.opened()), 0, null, 0, cursor.rest()));
@@ -123,10 +123,10 @@ record Bookmark(
                             ? new Mark(page.next(), old.written, old.pageAfter, old.pageItems, old.last)
                             : new Mark(
                                     page.next(),
-                                    old.written + items,
+                                    old.written + page.items().size(),
                                     page.after(),
                                     items,
-                                    feed.fingerprint(page.items().getLast())));
+                                    feed.fingerprint(page.read().getLast())));
         }
         return new Bookmark(format, marks, backfillThrough);
     }

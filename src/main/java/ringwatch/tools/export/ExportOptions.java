@@ -32,6 +32,11 @@ final class ExportOptions {
     private boolean once;
 
     @Option(
+            names = "--strong-only",
+            description = "Leave out the weak alerts that this run passes. No later run writes them.")
+    private boolean strongOnly;
+
+    @Option(
             names = "--with",
             split = ",",
             paramLabel = "FEED",
@@ -55,7 +60,7 @@ final class ExportOptions {
         var settings = cluster.settings(tokenFile).withRetryFor(RETRY_FOR);
         var log = new Log(spec.commandLine().getErr());
         try (var nodes = new Nodes(settings, folder == null ? settings::nodes : folder::urls, log)) {
-            new Exporter(nodes::source, target, log).run(once);
+            new Exporter(nodes::source, target, strongOnly, log).run(once);
         }
     }
 

@@ -16,11 +16,13 @@ final class Exporter {
 
     private final Supplier<Source> sources;
     private final Target target;
+    private final boolean strongOnly;
     private final Log log;
     private long reportedNanos;
 
     /** It takes a source at its start, and anew after each setback. */
-    Exporter(Supplier<Source> sources, Target target, Log log) {
+    Exporter(Supplier<Source> sources, Target target, boolean strongOnly, Log log) {
+        this.strongOnly = strongOnly;
         this.sources = sources;
         this.target = target;
         this.log = log;
@@ -51,7 +53,9 @@ final class Exporter {
         var asked = askAfter(source, bookmark);
         while (true) {
             long startNanos = System.nanoTime();
-            var pages = asked.await();
+            var pages = asked.await().stream()
+                    .map(page -> strongOnly ? page.withoutWeakAlerts() : page)
+                    .toList();
             if (goal != null) {
                 goal.onRead(pages);
             }

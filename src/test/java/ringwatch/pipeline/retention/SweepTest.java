@@ -2,7 +2,9 @@ package ringwatch.pipeline.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
@@ -10,9 +12,15 @@ import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Row;
+import ringwatch.cluster.ledger.Change;
 import ringwatch.pipeline.sink.Citations;
+import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.Mentions;
 import ringwatch.pipeline.sink.OpenedCases;
+import ringwatch.store.FactKey;
 import ringwatch.store.MemoryFacts;
+import ringwatch.store.Table;
 
 class SweepTest {
     private final Keys keys = new Keys(1, 1);
@@ -31,6 +39,31 @@ class SweepTest {
 
         forgetTheAlertAndRecordsThrough(3);
         assertThat(citations.of(0, leg, 1, 1)).isEmpty();
+    }
+
+    @Test
+    void aStopIsErasedWithItsTransferThoughManyMentionsLieBeforeIt() {
+        var accounts =
+                IntStream.range(0, 30_000).mapToObj(i -> Name.of("A" + i)).toList();
+        var ring = new Evidence(Reason.RING, List.of(), accounts, List.of(), 3);
+        facts.write(Mentions.factsOf(keys, 0, new Alert(1L << 30, Name.of("T"), 3, 1, ring, 3, 1)));
+        for (long position = 1; position <= 3; position++) {
+            var row = new Row(Name.of("north:T" + position), position, List.of(Reason.RING), 1, 0);
+            facts.write(Indexes.ofStop(0, new Change.Decided(position, row), 6));
+        }
+
+        forgetTheAlertAndRecordsThrough(2);
+
+        var kept = new ArrayList<Long>();
+        for (var bank : List.of("", "north")) {
+            facts.scan(
+                    0,
+                    Table.WORKLISTS,
+                    new Indexes.Worklist.Stopped(bank).prefix(),
+                    FactKey.NONE,
+                    (_, value) -> kept.add(FactKey.number(value)));
+        }
+        assertThat(kept).containsExactly(3L, 3L);
     }
 
     private void forgetTheAlertAndRecordsThrough(long position) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.FollowUps;
 import ringwatch.client.RingwatchClient;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Banks work on their own payments and accounts, and learn nothing of the hub's work or of another bank's. */
@@ -234,13 +235,76 @@ class BanksIT extends CaseworkStory {
                 .containsExactly("release", "reject");
     }
 
-    private static void held(Caller bank, String id, String amount) {
+    @Test
+    void theHubSeesWhatBecameOfEachBanksAlertsAndMoney() throws Exception {
+        var mid = admin.as("bank", "mid");
+        held(mid, "m1", "100");
+        held(mid, "m2", "20");
+        held(mid, "m3", "3");
+        var last = held(mid, "m4", "0.40");
+        confirm(ana, "/v1/cases/" + caseOf(cluster, ana, "mid:m1"));
+        ana.post("/v1/cases/" + caseOf(cluster, ana, "mid:m2") + "/actions", "{'action':'false_alarm','why':'A shop'}")
+                .ok();
+        act(mid, "m1", "reject").ok();
+        act(mid, "m2", "release").ok();
+
+        var line =
+                "'confirmed':1,'false_alarm':1,'open':2,'held':'123.40','released':'20.00','rejected':'100.00','waiting':'3.40'}";
+        assertThat(ana.get("/v1/report").ok().get("by_bank")).contains(tree("{'bank':'mid'," + line));
+        assertThat(ana.get("/v1/report?bank=mid&from=2020-01-01").ok().get("by_reason"))
+                .containsExactly(tree("{'reason':'mule'," + line));
+        assertThat(Stream.of("from", "to")
+                        .map(end -> ana.get("/v1/report?bank=mid&" + end + "="
+                                        + last.get("decided_at").asString())
+                                .ok()
+                                .at("/total/held")
+                                .asString()))
+                .containsExactly("0.40", "123.00");
+        assertThat(mid.get("/v1/waiting/total").body()).contains("\"count\":2,\"value\":\"3.40\"");
+        mid.get("/v1/report").isProblem(403, "role bank");
+        ana.get("/v1/report?from=soon").isProblem(400, "from");
+
+        var first = ana.get("/v1/queue?bank=mid&limit=1").ok();
+        var second = ana.get(
+                        "/v1/queue?bank=mid&limit=1&after=" + first.get("next").asString())
+                .ok();
+        assertThat(Stream.of(first, second)
+                        .map(page -> page.at("/items/0/alert/transfer").asString()))
+                .containsExactly("mid:m3", "mid:m4");
+        assertThat(second.get("next").isNull()).isTrue();
+        ana.get("/v1/timeouts?bank=mid&after=1.0").ok();
+        ana.get("/v1/queue?after=soon").isProblem(400, "after");
+    }
+
+    @Test
+    void theFeedOfAlertsCanLeaveTheWeakOut() {
+        held(north, "w1", "10");
+        admin.overwrite("/v1/rules", "{'min_amounts':{'mule':5}}").ok();
+        north.submit(transfer("w2", "W", "MULE-w1", "1")).ok();
+        admin.overwrite("/v1/rules", "{'min_amounts':{}}").ok();
+        held(north, "w3", "10");
+
+        var all = ana.get("/v1/alerts").ok();
+        var strong = all.get("items")
+                .valueStream()
+                .filter(alert -> alert.has("case"))
+                .toList();
+        var first = ana.get("/v1/alerts?strength=strong&limit=1").ok();
+        var rest = ana.get(
+                        "/v1/alerts?strength=strong&after=" + first.get("next").asString())
+                .ok();
+
+        assertThat(strong).hasSizeLessThan(all.get("items").size());
+        assertThat(Stream.of(first, rest).flatMap(page -> page.get("items").valueStream()))
+                .isEqualTo(strong);
+        assertThat(rest.get("next")).isEqualTo(all.get("next"));
+    }
+
+    private static JsonNode held(Caller bank, String id, String amount) {
         admin.post("/v1/flags", "{'subject':'MULE-" + id + "','flag':'mule'}").ok();
-        assertThat(bank.submit(transfer(id, "FROM-" + id, "MULE-" + id, amount))
-                        .ok()
-                        .get("decision")
-                        .asString())
-                .isEqualTo("hold");
+        var row = bank.submit(transfer(id, "FROM-" + id, "MULE-" + id, amount)).ok();
+        assertThat(row.get("decision").asString()).isEqualTo("hold");
+        return row;
     }
 
     private static String casePath(String id) throws InterruptedException {

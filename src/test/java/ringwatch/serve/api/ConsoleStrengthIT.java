@@ -150,7 +150,6 @@ class ConsoleStrengthIT extends ConsoleStory {
                                 "high_risk_countries",
                                 "field_names",
                                 "duplicate_codes",
-                                "banks_resolve",
                                 "account_patterns",
                                 "submitters")
                         .contains(name))

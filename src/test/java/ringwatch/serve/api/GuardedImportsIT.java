@@ -83,6 +83,18 @@ class GuardedImportsIT extends CaseworkStory {
         assertThat(admin.get("/v1/accounts/SHOP").body()).doesNotContain("exempt");
     }
 
+    @Test
+    void trustByAnActionNeedsASecondNameToo() {
+        admin.submit(Caller.transfer("sweep", "GROUP", "BRANCH", "10")).ok();
+        var request = ana.post("/v1/accounts/GROUP/actions", "{'action':'trust','why':'Its treasury'}")
+                .json();
+        assertThat(admin.get("/v1/accounts/GROUP").body()).doesNotContain("trusted");
+
+        ben.post("/v1/approvals/" + request.get("id").asString(), "{'approve':true}")
+                .ok();
+        assertThat(admin.get("/v1/accounts/GROUP").body()).contains("trusted");
+    }
+
     private Path dataSet(Map<String, String> files) throws IOException {
         for (var file : files.entrySet()) {
             Files.writeString(scratch.resolve(file.getKey()), file.getValue());

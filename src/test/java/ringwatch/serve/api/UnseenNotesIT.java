@@ -117,6 +117,27 @@ class UnseenNotesIT extends CaseworkStory {
     }
 
     @Test
+    void trustIsWeighedByItsOwnFlagAndHasAnActionThatPassesANote() {
+        var row = "{'subject':'TREASURY','flag':'%s'}";
+        admin.post("/v1/flags", row.formatted("exempt")).ok();
+        note("/v1/accounts/TREASURY", "Not so sure");
+        admin.post("/v1/flags", row.formatted("trusted")).isProblem(409, "Not so sure");
+
+        var seen = neighbours("account", "TREASURY").get("seen");
+        ana.post("/v1/accounts/TREASURY/actions", action("trust", seen)).ok();
+        admin.overwrite("/v1/flags", "{'subject':'TREASURY','flag':'trusted','remove':true}")
+                .ok();
+        ana.post(
+                        "/v1/accounts/TREASURY/actions",
+                        action("trust", neighbours("account", "TREASURY").get("seen")))
+                .ok();
+        var stale = neighbours("account", "TREASURY").get("seen");
+        admin.overwrite("/v1/flags", "{'subject':'TREASURY','flag':'trusted','remove':true}")
+                .ok();
+        ana.post("/v1/accounts/TREASURY/actions", action("trust", stale)).isProblem(409, "undo");
+    }
+
+    @Test
     void norDoesAnImportedFile(@TempDir Path folder) throws Exception {
         note("/v1/cases/" + muleCase("FILED", "f1", "10"), "Keep the flag");
         note("/v1/accounts/PAYER-f1", "Watch her");

@@ -58,6 +58,7 @@ final class Office {
     int format = Formats.NEWEST;
     long position;
     long alerts;
+    long nowMicros = 1;
 
     final FactStore facts;
     private final AlertSink sink;
@@ -103,7 +104,7 @@ final class Office {
     private Name decided(String id, String payer, String payee, long timeMicros, List<Reason> reasons) {
         var transfer = new Transfer(Name.of(id), Name.of(payer), Name.of(payee), 1, timeMicros, false, null);
         int shard = keys.shard(transfer.id());
-        var decided = new Change.Decided(++rows, new Row(transfer.id(), ++position, reasons, 1, 0));
+        var decided = new Change.Decided(++rows, new Row(transfer.id(), ++position, reasons, nowMicros, 0));
         facts.write(Transfers.factsOf(shard, position, new Event.Live(transfer)));
         facts.write(RowSink.factsOf(shard, decided));
         if (!reasons.isEmpty()) {
@@ -165,7 +166,7 @@ final class Office {
 
     Alert next(Name transfer, Reason kind, String account, long amountMinor) {
         var evidence = new Evidence(kind, List.of(), List.of(Name.of(account)), List.of(), 0);
-        return new Alert(++alerts, transfer, position, amountMinor, evidence, position, 1);
+        return new Alert(++alerts, transfer, position, amountMinor, evidence, position, nowMicros);
     }
 
     List<FactStore.Fact> factsOf(Alert alert, boolean indexed) {
@@ -242,18 +243,35 @@ final class Office {
     }
 
     Listing<CaseQueue.Row> queue(CaseQueue.View view, List<Reason> reasons, long minAmount, int limit) {
-        var filter = new CaseQueue.Filter(view, reasons, minAmount, "ana");
-        return await(done -> readers.cases.list(reads, filter, alerts, limit, done));
+        return queue(new CaseQueue.Filter(view, reasons, minAmount, "ana"), Rank.FIRST, limit);
+    }
+
+    Listing<CaseQueue.Row> queue(CaseQueue.Filter filter, Rank start, int limit) {
+        return await(done -> readers.cases.list(reads, filter, start, alerts, limit, done));
     }
 
     Listing<TimeoutQueue.Row> timeouts(List<TimeoutQueue.LateCheck> checks, long checkedThrough, int limit) {
         return await(done -> readers.timeouts.list(
-                reads, checks, _ -> true, checked(checkedThrough), moment(), limit, page -> done.accept(page.rows())));
+                reads,
+                new TimeoutQueue.Filter(checks, _ -> true),
+                checked(checkedThrough),
+                moment(),
+                limit,
+                page -> done.accept(page.rows())));
     }
 
     Read<Results.Page<StoredTransfer>> waiting(String bank, long oldThrough, long after, int limit) {
         var query = new Waiting.Query(bank, oldThrough, moment(), () -> false);
         return await(done -> readers.waiting.page(reads, query, after, limit, done));
+    }
+
+    List<Census.Item> census(Census.Scope scope, long oldThrough) {
+        var items = new ArrayList<Census.Item>();
+        for (var round = readers.census.firstRound(scope, oldThrough, moment()); !round.isEmpty(); ) {
+            var asked = round;
+            round = await(done -> Census.ask(reads, asked, items::add, done));
+        }
+        return items;
     }
 
     Inquiries.Moment moment() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,7 @@ class LastReleaseIT {
             }
 
             roll.assertEveryRowIsRight(work.transfers());
+            assertWhatWaitsIsListedWheneverItWasStopped();
             cluster.run("audit").succeeded();
         }
     }
@@ -126,6 +129,21 @@ class LastReleaseIT {
         assertThat(cluster.run("upgrade", "--finish").succeeded().out()).contains("is in format " + Formats.NEWEST);
         roll.awaitMoreRows();
         workThrough(0, 1);
+    }
+
+    private void assertWhatWaitsIsListedWheneverItWasStopped() {
+        var waiting = cluster.feed("decisions").stream()
+                .filter(row -> !row.get("decision").asString().equals("approve"))
+                .map(row -> row.get("id").asString())
+                .collect(Collectors.toCollection(HashSet::new));
+        cluster.feed("resolutions")
+                .forEach(each -> waiting.remove(each.get("id").asString()));
+        cluster.feed("outcomes")
+                .forEach(each -> waiting.remove(each.get("transfer").asString()));
+        assertThat(cluster.feed("waiting"))
+                .map(each -> each.get("id").asString())
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(waiting);
     }
 
     private void rebuild(int node, String version) throws Exception {

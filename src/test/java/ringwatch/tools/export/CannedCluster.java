@@ -17,6 +17,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Serves the feeds as a node does, from lists that a test fills, forgets and rolls back. */
 final class CannedCluster implements AutoCloseable {
+    /** In place of a case. */
+    static final String WEAK = "none";
+
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
     /** Each transfer has a decision and an alert, in this case. */
@@ -132,8 +135,21 @@ final class CannedCluster implements AutoCloseable {
         while (next < end && items.size() < Integer.parseInt(query.get("limit"))) {
             var id = all.get(next++);
             if (met.add(id)) {
-                items.add(
-                        Map.of("id", id, "position", next, "at", "", "decided_at", "", "made_at", "", "opened_at", ""));
+                items.add(Map.of(
+                        "id",
+                        id,
+                        "strength",
+                        all.equals(ids) && cases.get(next - 1).equals(WEAK) ? "weak" : "strong",
+                        "position",
+                        next,
+                        "at",
+                        "",
+                        "decided_at",
+                        "",
+                        "made_at",
+                        "",
+                        "opened_at",
+                        ""));
             }
         }
         long lastOpened = both.opened();

@@ -35,6 +35,7 @@ class ExporterTest {
     private final RingwatchClient client = new RingwatchClient(
             new ClientSettings(List.of(cluster.url()), "token", Optional.empty()), HttpVersion.HTTP_1_1);
     private final MemoryTarget target = new MemoryTarget();
+    private boolean strongOnly;
 
     ExporterTest() throws IOException {}
 
@@ -54,6 +55,22 @@ class ExporterTest {
 
         assertThat(target.ids(Feed.ALERTS)).hasSize(30);
         assertThat(target.ids(Feed.CASES)).containsExactly("mule");
+    }
+
+    @Test
+    void weakAlertsAreLeftOutOnlyByTheRunsThatAreToldSo() throws Exception {
+        strongOnly = true;
+        cluster.alert("mule", 1);
+        cluster.alert(CannedCluster.WEAK, Feed.ALERTS.pageSize() + 1);
+        export(true);
+        cluster.alert("mule", 1);
+        export(true);
+        assertThat(target.ids(Feed.ALERTS)).hasSize(2);
+
+        strongOnly = false;
+        cluster.alert(CannedCluster.WEAK, 1);
+        export(true);
+        assertThat(target.ids(Feed.ALERTS)).hasSize(3).hasSize((int) target.stored.written(Feed.ALERTS));
     }
 
     @Test
@@ -253,7 +270,8 @@ class ExporterTest {
     }
 
     private void export(boolean once) throws InterruptedException {
-        new Exporter(() -> new Source(client), target, new Log(new PrintWriter(Writer.nullWriter()))).run(once);
+        new Exporter(() -> new Source(client), target, strongOnly, new Log(new PrintWriter(Writer.nullWriter())))
+                .run(once);
     }
 
     private static final class AnyExport {
