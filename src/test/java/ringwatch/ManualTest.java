@@ -20,7 +20,7 @@ class ManualTest {
             JsonMapper.shared().readTree(Path.of("src/main/resources/ringwatch/serve/api/openapi.json"));
 
     private static final List<String> OPTIONS_OF_OTHER_PROGRAMS =
-            List.of("--cacert", "--data-binary", "--system", "--now");
+            List.of("--read-only", "--cap-drop", "--network", "--cacert", "--data-binary", "--system", "--now");
 
     @Test
     void itListsExactlyTheCommands() throws IOException {
