@@ -218,7 +218,10 @@ public final class Admission {
         shares.endPeriod(elapsedNanos, target.slack());
         overload.endPeriod(closedTo > 0, stalls.excused() > 0, inFlight.requestSize());
         waitingRoom.shed(nowNanos);
-        target.endPeriod(overload.isTight() || hasBulk, isShedding() && cluster.isFlooded());
+        target.endPeriod(
+                overload.isTight() || hasBulk,
+                inFlight.size() > 2 * Math.max(limit.size(), limit.sizeForBulk()),
+                isShedding() && cluster.isFlooded());
         limit.endPeriod(inFlight.size(), overload.isTight());
         limiter.endPeriod(target.isKept());
         room = limit.size();

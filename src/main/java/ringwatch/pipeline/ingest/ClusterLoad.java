@@ -21,7 +21,7 @@ final class ClusterLoad {
     private static final double KEPT = 0.3;
 
     /** A decision takes so many trips through the log. */
-    private static final int TRIPS = 3;
+    static final int TRIPS = 3;
 
     /** A pause makes the trips of fewer periods long. */
     private static final int PAUSE_PERIODS = 4;

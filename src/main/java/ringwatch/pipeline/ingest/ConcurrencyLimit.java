@@ -1,5 +1,7 @@
 package ringwatch.pipeline.ingest;
 
+import ringwatch.base.loop.Nanos;
+
 /**
  * How many transfers this node may have in flight: its part of what the cluster decides, at its best rate, in the time of the {@link
  * LatencyTarget}. By Little's law answers then take that time if the cluster is full. If they take less, the rate rises, and the limit
@@ -8,6 +10,9 @@ package ringwatch.pipeline.ingest;
 final class ConcurrencyLimit {
     /** So many are taken to be harmless before any answer shows it. */
     private static final int FIRST = 50;
+
+    /** They may take this much longer than their trips through the log. */
+    private static final long FIRST_QUEUE_NANOS = Nanos.millis(26);
 
     /** A rate that has not lasted adds room for so many at most. */
     private static final int MOST_UNPROVEN = Intake.MAX_UNPACED;
@@ -52,15 +57,19 @@ final class ConcurrencyLimit {
     }
 
     /** An answer came so soon with so many in flight. If that leaves room for more, the trial doubles with each round trip. */
-    void onAnswer(int inFlight, long latencyNanos, long lookUpNanos) {
+    void onAnswer(int inFlight, long latencyNanos, long savingNanos, long lookUpNanos) {
         double own = Math.min(HEADROOM, 1 + (double) lookUpNanos / (double) (latencyNanos + 1));
         stretch += (own - stretch) / FIRST;
+        long harmlessNanos = ClusterLoad.TRIPS * savingNanos + FIRST_QUEUE_NANOS;
         long slowestNanos = Math.max(latencyNanos, cluster.latencyNanos());
         if (!isTight && slowestNanos < target.quickNanos()) {
             // At worst the latency grows in proportion.
             double safe =
                     inFlight / own * Math.min(HEADROOM, (double) target.openNanos() / (double) (slowestNanos + 1));
             trial = size() < safe ? size() + 1 : trial;
+        } else if (cluster.bestIn(1) == 0 && inFlight > 0 && latencyNanos > harmlessNanos + FIRST_QUEUE_NANOS / 2) {
+            // With no rate known, the reports would come too late to show that the first guess was too high.
+            trial = Math.min(trial, inFlight / own * (double) harmlessNanos / (double) latencyNanos);
         }
     }
 

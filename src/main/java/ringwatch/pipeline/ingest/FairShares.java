@@ -100,8 +100,14 @@ final class FairShares {
         var largest = all.stream()
                 .max(Comparator.comparingDouble(Sender::surelyWantedWork).thenComparing(it -> it.name))
                 .orElseThrow();
-        double farLess = largest.surelyWantedWork() < total / 2 ? 0 : FAR_LESS * largest.surelyWantedWork();
-        floodNanos = Math.clamp(floodNanos + (farLess > total / 2 ? elapsedNanos : -elapsedNanos), 0, DOUBT_NANOS);
+        // Resends can make any of many equal senders seem to want much, but not send a third of all.
+        double sent = all.stream().mapToDouble(Sender::sentWork).sorted().sum();
+        boolean isFlood = largest.surelyWantedWork() > total / 2 && largest.sentWork() > sent / 3;
+        double farLess = isFlood ? FAR_LESS * largest.surelyWantedWork() : 0;
+        floodNanos = Math.clamp(
+                floodNanos + (isFlood && largest.surelyWantedWork() > total ? elapsedNanos : -elapsedNanos),
+                0,
+                DOUBT_NANOS);
         double shareAtMost = waterLevel(
                 wanted, (FIRST_DOUBT + (LAST_DOUBT - FIRST_DOUBT) * (double) floodNanos / DOUBT_NANOS) * total);
         for (var sender : all) {

@@ -113,12 +113,13 @@ final class InFlight {
         long tookNanos = nowNanos - ticket.letInNanos - ticket.untimedNanos;
         answers++;
         sumNanos += Math.min(tookNanos, DEADLINE_NANOS);
-        savingNanos += Math.clamp(ticket.savingNanos - ticket.untimedNanos, 0, DEADLINE_NANOS);
+        long savedNanos = Math.clamp(ticket.savingNanos - ticket.untimedNanos, 0, DEADLINE_NANOS);
+        savingNanos += savedNanos;
         if (!ticket.wasOverdue) {
             long dueNanos = deadline.stretch(timedOut ? Timeline.BUDGET_NANOS : DEADLINE_NANOS);
             slow += tookNanos > slowNanos ? 1 : 0;
             late += nowNanos - ticket.arrivedNanos > dueNanos ? 1 : 0;
         }
-        limit.onAnswer(ticket.company, tookNanos, ticket.untimedNanos);
+        limit.onAnswer(ticket.company, tookNanos, savedNanos, ticket.untimedNanos);
     }
 }

@@ -121,6 +121,10 @@ final class LatencyTarget {
         return cluster.hasAnswers() && cluster.latencyNanos() < restingNanos();
     }
 
+    double usualLateShare() {
+        return usualLateShare;
+    }
+
     /** Whether answers are late now and then at a load that the cluster carries well. */
     boolean isOftenLate() {
         return usualLateShare > MOST_SLOW / 2;
@@ -131,8 +135,11 @@ final class LatencyTarget {
         return Math.clamp((double) nanos() / (meanNanos + 1), 1, MOST_SLACK);
     }
 
-    /** @param isHolding load is being held back, so the target is in force */
-    void endPeriod(boolean isHolding, boolean isFlooded) {
+    /**
+     * @param isHolding load is being held back
+     * @param hasBacklog far more is in flight than the limit allows, so late answers are not the target's doing
+     */
+    void endPeriod(boolean isHolding, boolean hasBacklog, boolean isFlooded) {
         this.isFlooded = isFlooded;
         if (cluster.hasAnswers()) {
             if (!isHolding && cluster.queued().all() == 0) {
@@ -140,7 +147,7 @@ final class LatencyTarget {
             }
             meanNanos +=
                     ((double) cluster.latencyNanos() - meanNanos) * Admission.PERIOD_NANOS / ClusterLoad.MEMORY_NANOS;
-            steer(isHolding);
+            steer(isHolding && !hasBacklog);
         }
     }
 
@@ -159,7 +166,8 @@ final class LatencyTarget {
         boolean heedsSlow = lateAnyway < MOST_SLOW / 2 && cluster.latencyNanos() > quickNanos();
         double excess = Math.max(
                 cluster.lateShare() / (MOST_LATE + lateAnyway), heedsSlow ? cluster.slowShare() / MOST_SLOW : 0);
-        boolean isTooSlow = cluster.latencyNanos() > (isFlooded ? restingNanos() : slowNanos());
+        boolean isTooSlow = cluster.latencyNanos()
+                > (isFlooded ? restingNanos() : Math.max(slowNanos(), cluster.logNanos() + 2 * LEAST_QUEUE_NANOS));
         heldPeriods = isHolding && !cluster.isStalled() ? heldPeriods + 1 : 0;
         boolean hasRateToSpare = cluster.runsAt(LEAST_KEPT) && cluster.inTimeRate() > OVER_USUAL * usualRate;
         boolean mayFall =

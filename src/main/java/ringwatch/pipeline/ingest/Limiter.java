@@ -9,8 +9,8 @@ final class Limiter {
     /** What is decided in this time may be late and in flight beyond the limit. So a stall's checks keep out no new transfer. */
     private static final long LATE_BEYOND_NANOS = Nanos.millis(250);
 
-    /** In an overload, senders within their share may pass the limit by what is decided in this time, and a full request. */
-    private static final long PASSING_NANOS = Nanos.millis(50);
+    /** In an overload, senders within their share may pass the limit by what is decided in this time. Beside a flood it is twice that and a full request. */
+    private static final long PASSING_NANOS = Nanos.millis(25);
 
     /** A new sender may be the head of a flood, so it passes only with this part of what it has lately been given. */
     private static final double PASSING_PART = 0.25;
@@ -50,9 +50,8 @@ final class Limiter {
     }
 
     void endPeriod(boolean isOnTarget) {
-        hasSlack =
-                isOnTarget && !overload.isShedding() && cluster.queued().all() < cluster.bestIn(Admission.PERIOD_NANOS);
-        rate = cluster.equalPart() * Math.max(FairShares.LEAST_RATE, cluster.bestIn(1));
+        hasSlack = isOnTarget && !overload.isTight() && cluster.queued().all() < cluster.bestIn(Admission.PERIOD_NANOS);
+        rate = cluster.equalPart() * cluster.bestIn(1);
     }
 
     /** A sender of costly transfers may have no more work in flight than half the limit allows of the usual ones. */
@@ -67,16 +66,25 @@ final class Limiter {
         var sender = submission.sender;
         int inTheWay = overload.isShedding()
                 ? inFlight.size()
-                : Math.max(inFlight.timely(), inFlight.size() - (int) (rate * LATE_BEYOND_NANOS));
+                : Math.max(inFlight.timely(), inFlight.size() - lateBeyond(submission));
         inTheWay -= cluster.isStalled() && !overload.isTight() ? (int) (rate * PAUSE_NANOS) : 0;
         boolean passes = sender.isWithinShare()
                 && (overload.isShedding() || sender.isBesideFlood)
                 && sender.inFlight <= PASSING_PART * sender.given()
-                && inTheWay < limit.size() + Intake.MAX_UNPACED + rate * PASSING_NANOS;
+                && inTheWay
+                        < limit.size()
+                                + (sender.isBesideFlood
+                                        ? Intake.MAX_UNPACED + 2 * rate * PASSING_NANOS
+                                        : rate * PASSING_NANOS);
         // Rather over the limit than overdue.
         boolean isLastCall = hasSlack && nowNanos - submission.queuedNanos > LEAST_PATIENCE_NANOS;
         inTheWay -= isLastCall ? Math.min(limit.size(), submission.waiting()) : 0;
         return passes ? Math.min(submission.waiting(), roomOf(sender)) : roomBeside(inTheWay, submission);
+    }
+
+    /** A single transfer adds little to any backlog. */
+    private int lateBeyond(Submission submission) {
+        return (int) (Math.max(rate, submission.waiting() == 1 ? FairShares.LEAST_RATE / 2 : 0) * LATE_BEYOND_NANOS);
     }
 
     int roomForOverdue(Submission submission, boolean isUrgent) {

@@ -96,6 +96,10 @@ final class Sender {
         return price * Math.max(LEAST_NEW * sent.recent, wanted() - Math.sqrt(lastRequestSize * wanted()));
     }
 
+    double sentWork() {
+        return price * sent.recent;
+    }
+
     double given() {
         return letIn.recent;
     }

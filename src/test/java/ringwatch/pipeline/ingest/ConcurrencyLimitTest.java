@@ -54,7 +54,7 @@ class ConcurrencyLimitTest {
             int inFlight = (int) (count * latencyNanos / Admission.PERIOD_NANOS);
             limit.onUsed(inFlight);
             for (int answer = 0; answer < count; answer++) {
-                limit.onAnswer(inFlight, latencyNanos, 0);
+                limit.onAnswer(inFlight, latencyNanos, latencyNanos * 4 / 15, 0);
             }
             int late = (int) (lateShare * count);
             var answers = new Load.Answers(count, late, late, count * latencyNanos, count * latencyNanos * 4 / 15);
@@ -65,7 +65,7 @@ class ConcurrencyLimitTest {
                     new Load(answers, new Load.Queued(offered - count, 0, 0), 0, 0, target.levels(), List.of(demand)),
                     nowNanos);
             cluster.endPeriod(Admission.PERIOD_NANOS, nowNanos, isShedding && target.isKept(), false);
-            target.endPeriod(isShedding, isShedding && cluster.isFlooded());
+            target.endPeriod(isShedding, false, isShedding && cluster.isFlooded());
             limit.endPeriod(inFlight, isShedding);
         }
         return count * PERIODS_PER_SECOND;
