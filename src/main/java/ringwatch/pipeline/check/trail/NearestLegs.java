@@ -29,11 +29,6 @@ final class NearestLegs {
         }
     }
 
-    /** False only if no leg continues the judged transfer in this heading. */
-    boolean mayHaveNext(Heading heading) {
-        return (heading == Heading.FORWARD ? ahead : behind) != NEVER;
-    }
-
     /** Past the seam, money runs on to the judged transfer through its neighbour. So no leg lies after this trail time. */
     long lastPastSeam(Heading heading) {
         return -(heading == Heading.FORWARD ? behind : ahead);

@@ -1,7 +1,5 @@
 package ringwatch.pipeline.check.trail;
 
-import ringwatch.base.model.Transfer;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,15 +20,11 @@ import ringwatch.store.Edges;
  * <p>Why it is exact: cut a strong ring at its one account that is not calm. Both halves are such walks, and they end there near enough
  * in time, so that account need never be passed. If all are calm, both halves reach any one of its legs. A trail is dropped
  * only when another with the same last leg can finish any ring that it could. And there is no strong ring once either half has ended
- * without coming to the transfer's other account, or to one that is not calm and has a fitting leg near enough. If it has come only
- * to such accounts, the other half must reach one of them, and goes on within the {@link Bounds} of those trails.
+ * without coming to the transfer's other account, or to one that is not calm and has a fitting leg near enough.
  */
 final class QuietWalk {
     /** Trying so many pairs of trails takes about as long as a move. */
     private static final int PAIRS_IN_A_MOVE = 32;
-
- /** More would bound nothing, and must not outlive the trails that are dropped for room. */
- private static final int MOST_MEETINGS = 64;
 
     private final QuietReader reader;
     private final Calm calm;
@@ -60,13 +54,8 @@ final class QuietWalk {
         /** The trails that were planned, and have not been followed to their longer ones in the usual way. */
         int unfinished;
 
-        /** The ways on from its trails that may be half of a strong ring. Null if those may be anywhere. */
-        @Nullable
-        List<Trail> meetings = new ArrayList<>(0);
-
-        /** What they allow the other half, once this one has ended. */
-        @Nullable
-        Bounds allowed;
+        /** One of its trails may be half of a strong ring. */
+        boolean mayMeet;
 
         Half(Strangers strangers) {
             byLeg = new TrailsByLeg(new Dominance(Side.INNER_ACCOUNTS, true), strangers);
@@ -130,10 +119,7 @@ final class QuietWalk {
     private void finish(Trail trail, List<Trail> longer) {
         longer.forEach(this::plan);
         var half = halfOf(trail);
-        if (--half.unfinished == 0 && half.meetings != null) {
-            hasEnded |= half.meetings.isEmpty();
-            half.allowed = hasEnded ? null : new Bounds(half.meetings);
-        }
+        hasEnded |= --half.unfinished == 0 && !half.mayMeet;
     }
 
     private Half halfOf(Trail trail) {
@@ -228,18 +214,15 @@ final class QuietWalk {
     private void extend(Trail trail, Consumer<List<Trail>> then) {
         boolean isAtGoal = trail.account == scope.goal(trail.heading);
         if (trail.legs > Side.INNER_ACCOUNTS || isAtGoal) {
-            halfOf(trail).meetings = isAtGoal ? null : halfOf(trail).meetings;
+            halfOf(trail).mayMeet |= isAtGoal;
             then.accept(List.of());
             return;
         }
         var pastSeam = trail.stage == Stage.NEAR ? trail.acrossSeam(scope) : trail;
         aimAtJudged(pastSeam);
-        var allowed = (trail.heading == Heading.FORWARD ? behind : ahead).allowed;
-        var ways = new ArrayList<Trail>(2);
         var bands = new ArrayList<Edges.Band>(2);
         for (var way : trail.stage == Stage.NEAR ? List.of(trail, pastSeam) : List.of(trail)) {
-            if ((allowed == null ? way.isOpen() : allowed.narrow(way)) && way.minAmount <= way.maxAmount) {
-                ways.add(way);
+            if (way.isOpen() && way.minAmount <= way.maxAmount) {
                 bands.add(way.band(trail.account));
             }
         }
@@ -248,28 +231,9 @@ final class QuietWalk {
             return;
         }
         reader.ask(agenda, questionFor(trail, bands), found -> {
-            if (found.mayBeBusyLink()) {
- mayMeetAfter(trail, ways);
- }
+            halfOf(trail).mayMeet |= found.mayBeBusyLink();
             then.accept(longerTrails(trail, pastSeam, found.edges()));
         });
-    }
-
-    /** The other half may come to the trail's account by a leg that was left out, and that is near enough in time. */
-    private void mayMeetAfter(Trail trail, List<Trail> ways) {
-        var half = halfOf(trail);
-        if (half.meetings == null || half.meetings.size() >= MOST_MEETINGS) {
-            half.meetings = null;
-            return;
-        }
-        for (var way : ways) {
-            if (way.stage == Stage.SEAM && calm.longestRestMicros() < Transfer.MAX_TIME_MICROS) {
-                way.cursor = Math.max(way.cursor, trail.time - calm.longestRestMicros() - 1);
-            }
-            if (way.legs > 0 || way.stage != Stage.NEAR || nearest.mayHaveNext(way.heading)) {
-                half.meetings.add(way);
-            }
-        }
     }
 
     private QuietLegs questionFor(Trail trail, List<Edges.Band> bands) {
