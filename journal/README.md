@@ -62,6 +62,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [no-single-cure-for-rounds](no-single-cure-for-rounds.md) | Every idea for the longest searches, ranked | Current |
 | [stacking-the-small-cures](stacking-the-small-cures.md) | The cures of the steady tail, alone and together | Current |
 | [a-flat-profile](a-flat-profile.md) | Where a check's time goes, and why it was not halved | Current |
+| [fewer-messages](fewer-messages.md) | Joined questions, one reader of a mule's neighbour, and what stands in the way | Current |
 | [cached-lists](cached-lists.md) | Which lists every node keeps | Current |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements | Replaced by rounds-at-full-size |
 | [hard-searches](hard-searches.md) | One sender's hard searches stay its own | Current |

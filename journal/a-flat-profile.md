@@ -115,7 +115,7 @@ This is still the one large gain: a ring check makes about 100 trails and probes
 [The earlier design](the-whole-checks-tail.md#leaving-out-the-edges-that-no-leg-continues) spent as much on keeping marks true. That may not be needed. Let marks be worked out once, as of a position P, and let T be the earliest time of any leg above P, which every node sees in the log.
 No later leg can come before an edge that is older than T, so its backward mark is final. A forward mark is final for a probe whose next leg must also lie before T. So marks need no upkeep and cannot go stale, and one old leg only turns them off.
 
-What is left is to make them. Both lists of the middle account are on one shard, but each mark belongs to the edge's other end: about a billion small messages after a full-size import, and a place in the runs. We did not build it.
+What is left is to make them. Both lists of the middle account are on one shard, but each mark belongs to the edge's other end: about a billion small messages after a full-size import, and a place in the runs. We did not build it. [A simpler form](fewer-messages.md#edges-that-no-leg-continues-tried-and-left-out) was tried later, and gained less than we reckon here.
 
 ## How we know that it is exact
 

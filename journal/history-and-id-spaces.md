@@ -45,4 +45,7 @@ With banks' tokens at 15,000 a second, three runs of `802408d5` scored 184, 221 
 
 **What is left.** Both records are listed, and both count towards an account being busy. They also count towards the receipts before `pass_window`, which are summed from edges, so twins there can make a finding weak. `import` keeps its look-ups, since a whole history loaded twice would double those counts and the graph's memory.
 
+We looked again for a small cure, and found none that is sound. Those counts are made from edges, on the account's shard, and stop at a limit. An edge has no id, and two true payments may have the same accounts, amount and even time.
+So each count would have to read the transfers of every pair of like edges, on other shards, and list on past its limit. That is a round more in every strong search, for the common case of a repeated amount.
+
 Tests: `IdSpacesTest`, and both orders on real nodes in `RepeatedImportsIT`.

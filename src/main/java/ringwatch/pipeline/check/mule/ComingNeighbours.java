@@ -16,7 +16,7 @@ import ringwatch.pipeline.check.mule.filter.ReadLinks;
 
 /**
  * Reads the links of a mule's new neighbour as its transfer leaves for the log, and tells them to every node that checks. All checks above
- * that transfer wait for them. If each node read them itself, those reads would take a sixth of a large cluster's packets.
+ * that transfer wait for them. If each node read them itself, those reads would take a seventh of a large cluster's packets.
  *
  * <p>It changes nothing but speed: a node that has not been told by the notice reads them then. Owned by the front loop.
  */
