@@ -35,7 +35,28 @@ A walk through many owners would sort the buffer for each page. So it still drai
 
 ## Results
 
-RESULTS
+Six nodes in three sites lost one, whose 30 shards then went to the other node of its site. The builds took turns, three times each.
+
+**On quiet cores the old build did not time out either,** so this shows no gain, and no loss. The nodes had 19 cores, scale 0.008 and 10,000 transfers a second: `bench/losses.py machine --nodes 6 --log-only 0`.
+
+| | `b670e946` | `3733f52c` |
+| --- | --- | --- |
+| The rebuild, s | 28, 26, 27 | 28, 28, 28 |
+| Timeouts meanwhile, nearly all in the second of the kill | 24, 16, 26 | 24, 23, 12 |
+
+On six cores of a crowded machine, with unoptimised code, the waits showed. That was at scale 0.004 and 500 a second. We recorded 40 s of waits over 5 ms on the fetching node and one source.
+
+| | `b670e946` | `3733f52c` |
+| --- | --- | --- |
+| Samples of check and disk loops in a drain, 10 ms apart | 14, 13, 21 | 0, 0, 0 |
+| The longest wait for a drain's lock, ms | 58, 205, 359 | None |
+| The writer's waits for the ids, in all, ms | 1,407, 1,513, 2,441 | 73, 151, 124 |
+| Timeouts during the rebuild | 448, 272, 142 | 121, 89, 18 |
+| Timeouts in the 15 s before it | 263, 464, 942 | 65, 8, 65 |
+| **Shards rebuilt in about 45 s** | 17, 22, and all 30 in 32 s | **11, 19, 15** |
+
+The timeouts say little, since the old build had more before the loss too. **Where cores are short, the rebuild is a third slower or more.** We put that down to the rests, but the cures were not run apart.
+At full size the pace was about 4 MB a second, which we reckon a third of a core can store.
 
 ## What is left
 
