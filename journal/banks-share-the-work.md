@@ -35,6 +35,38 @@ The standing, its precondition and the saving are the analyst's. The preconditio
 
 The first version also gave the payee's own bank the reported payment from that list. A test of the retention caught it showing a payment that was forgotten.
 
+## Pages and the report
+
+A case stands at the first of its open alerts, and the indexes hold alerts. So a page that begins in the middle of an index meets later alerts of cases that earlier pages had. Scanning from the start each time would cost the offset. Instead each case on a later page is asked whether it has an earlier place.
+
+The report stores nothing: an alert's verdict changes with its case, which has no list of days to mend. It finds its span by bisecting the feeds, and reads each alert and stop in it.
+At first it read each transfer's alerts too, which cost 55 to 57 microseconds of processor time a stop. Without them it is 36 to 47 (200,000 stops in RocksDB, one thread of a busy machine, three runs each).
+With 1,000 entries a question, the overview's total of 300,000 took 4.3 s before it looked at the time. With 200 it takes 0.7 s.
+
+The retention's sweep jumped to the hub's list of stops, on the guess that the empty name sorts first. It does not, and a test showed the banks' lists left behind.
+
+## What the calls cost
+
+Five nodes on eight cores that were shared with other work, at a load of 27 to 113. All stops were payments to 5,000 mules, and a small bank had 200 of them. These are medians of 21 calls in one run, and of three for the report. No call took much under 20 ms.
+
+| ms | 1,000 stops | 300,000 stops |
+| --- | ---: | ---: |
+| 100 of the small bank's waiting payments | 21 | 24 |
+| The same of the large bank | 20 | 40 |
+| A bank's release | 76 | 52 |
+| A bank's flag | 99 | 42 |
+| A report of a received payment, with its trace | 118 | 86 |
+| The small bank's total | 19 | 21 |
+| The hub's total | 21 | 674, for only 12,000 |
+| 100 cases of the small bank | 29 | 44, but 4,236 at first |
+| The second page of all cases | 38 | 340 |
+| The small bank's timeouts | 22 | 497 |
+| 1,000 strong alerts | 25 | 21 |
+| The report | 64 | About 15,000, so five of six calls got 400 |
+
+An analyst's filters by bank pass over the hub's lists, and only `/v1/waiting` has a bank's own. After 299,000 of the large bank's payments were ended, its first list got 503 after 8 s, and the median was 20 ms again.
+A report over weeks at peak would need sums by day, kept as cases close.
+
 ## Reports from before format 6
 
 They still count toward `reported` only once they are sent again. Saving them anew after the upgrade looks small, and is not sound. A report stands until a *later* closing, so one that was closed as a false alarm would stand again, and one that was confirmed would lose that.
