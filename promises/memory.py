@@ -89,7 +89,9 @@ def _fill(scene: Scene) -> Iterator[None]:
     machines = scene.machines
 
     def all_refuse() -> bool:
-        return all("emory" in str(machines.ask(node, "/v1/status").get("problem")) for node in machines.nodes)
+        """Three full nodes stop the imports, so the others may never fill."""
+        full = sum("Memory is nearly full" in machines.log(node).read_text() for node in machines.nodes)
+        return full >= 3 and all(machines.call(node, "/readyz")[0] == 503 for node in machines.nodes)
 
     last = _import_until(scene, all_refuse)
     yield

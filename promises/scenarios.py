@@ -260,7 +260,7 @@ def replace_two_more(scene: Scene) -> Iterator[None]:
         statuses = [machines.ask(node, "/v1/status") for node in rest]
         copies = [shard for status in statuses for shard in status.get("durable_shards", [])]
         seats = sum(bool(status.get("seated") and status["ready"]) for status in statuses)
-        return seats >= 5 and all(copies.count(shard) >= 3 for shard in copies)
+        return seats == len(rest) and all(copies.count(shard) >= 3 for shard in copies)
 
     machines.wait("its copies and its seat to be rebuilt", 300, rebuilt)
     machines.kill(*others)
