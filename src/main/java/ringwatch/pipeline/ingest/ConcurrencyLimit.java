@@ -87,7 +87,7 @@ final class ConcurrencyLimit {
             trial = Math.min(trial, mostUsed) * target.quickNanos() / cluster.latencyNanos();
         }
         size = inTime(isTight ? target.nanos() : target.openNanos());
-        sizeForBulk = inTime(target.nanos());
+        sizeForBulk = inTime(target.strictNanos());
         mostUsed = inFlight;
     }
 

@@ -50,6 +50,7 @@ final class LatencyTarget {
     private static final double MOST_LATE = 0.003;
 
     private static final double MOST_SLOW = 0.02;
+    private static final double LATE_FOR_ROOM = 0.03;
 
     /** Fewer timeouts are worth no more than the rest of the best rate. */
     private static final double LEAST_KEPT = 0.85;
@@ -84,9 +85,13 @@ final class LatencyTarget {
     }
 
     long nanos() {
-        // Hosts that often pause need the room for that in an overload too, or they could not work off its resends.
-        return (long)
-                (share * (double) (isOftenLate() && !isFlooded ? (restingNanos() + openNanos()) / 2 : restingNanos()));
+        long roomyNanos = Math.min((restingNanos() + openNanos()) / 2, Math.max(restingNanos(), SLOWEST_NANOS));
+        return needsRoom() ? (long) (share * (double) roomyNanos) : strictNanos();
+    }
+
+    /** The same for lines that lose nothing by waiting. */
+    long strictNanos() {
+        return (long) (share * (double) restingNanos());
     }
 
     long restingNanos() {
@@ -121,8 +126,9 @@ final class LatencyTarget {
         return cluster.hasAnswers() && cluster.latencyNanos() < restingNanos();
     }
 
-    double usualLateShare() {
-        return usualLateShare;
+    /** The share of answers that it is not worth refusing anything for. */
+    double toleratedLateShare() {
+        return isFlooded ? 0 : Math.max(2 * usualLateShare, needsRoom() ? LATE_FOR_ROOM : 0);
     }
 
     /** Whether answers are late now and then at a load that the cluster carries well. */
@@ -161,7 +167,7 @@ final class LatencyTarget {
 
     /** Only in a flood, where much is refused anyway, does it aim below what is usual. Else its refusals would keep the overload going. */
     private void steer(boolean isHolding) {
-        double lateAnyway = isFlooded ? 0 : 2 * usualLateShare;
+        double lateAnyway = toleratedLateShare();
         // Pauses and long searches make answers slow at any load, so slow ones count only where there is a queue.
         boolean heedsSlow = lateAnyway < MOST_SLOW / 2 && cluster.latencyNanos() > quickNanos();
         double excess = Math.max(
@@ -178,6 +184,14 @@ final class LatencyTarget {
         double unqueued = (double) queuedNanos() / (double) restingNanos();
         double least = cluster.lateShare() > LEAST_SHARE ? 0 : isTooSlow || isFlooded ? LEAST_SHARE : unqueued;
         share = Math.clamp(share * (1 - STEP * steps), Math.min(share, least), 1);
+    }
+
+    /**
+     * Where trips are long or hosts often pause, a smaller limit is a lower rate, and the resends of a burst would never be worked off.
+     * Some timeouts cost less than that, except in a flood.
+     */
+    private boolean needsRoom() {
+        return !isFlooded && (isOftenLate() || 2 * cluster.logNanos() > nanosAt(RESTING));
     }
 
     private long usualNanos() {

@@ -20,7 +20,7 @@ final class Overload {
     private static final int BY_CHANCE = 40;
     private static final long LONGEST_FULL_NANOS = 3 * BURST_NANOS;
 
-    /** If only what is decided in this time is overdue, beyond what is late in any second, timeouts cost less than refusals. */
+    /** If only what is decided in this time is overdue, beyond what may be late in any second, timeouts cost less than refusals. */
     private static final long HARMLESS_NANOS = Nanos.millis(5);
 
     /** A dip of the speed is sat out for so long, unless the queue holds what is decided in the second time. */
@@ -130,10 +130,8 @@ final class Overload {
     }
 
     private boolean overflows(Load.Queued queued) {
-        return isFullForLong
-                && queued.overdue()
-                        > cluster.bestIn(HARMLESS_NANOS)
-                                + target.usualLateShare() * cluster.bestIn(LONGEST_QUEUE_NANOS);
+        double harmless = cluster.bestIn(HARMLESS_NANOS) + target.toleratedLateShare() * cluster.bestIn(LONGEST_QUEUE_NANOS);
+        return isFullForLong && queued.overdue() > harmless;
     }
 
     /**
