@@ -60,7 +60,11 @@ class RestoringTest {
         var restored = SimulatedCluster.restoredFrom(backup, 2);
         restored.hosts.forEach(host -> host.checkNanos = Nanos.micros(700));
         new Banks(restored).begin(Banks.ALL, 600, Duration.ofMillis(300));
-        restored.runUntil("every node is ready", () -> restored.hosts.stream().allMatch(Host::isReady));
+        restored.runUntil(
+                "every node says that it is ready",
+                () -> restored.hosts.stream()
+                        .allMatch(host ->
+                                host.isReady() && host.problemForClients().isEmpty()));
 
         var banks = new Banks(restored);
         banks.send(800, Duration.ofSeconds(3));

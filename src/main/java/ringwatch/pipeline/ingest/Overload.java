@@ -130,7 +130,8 @@ final class Overload {
     }
 
     private boolean overflows(Load.Queued queued) {
-        double harmless = cluster.bestIn(HARMLESS_NANOS) + target.toleratedLateShare() * cluster.bestIn(LONGEST_QUEUE_NANOS);
+        double harmless =
+                cluster.bestIn(HARMLESS_NANOS) + target.toleratedLateShare() * cluster.bestIn(LONGEST_QUEUE_NANOS);
         return isFullForLong && queued.overdue() > harmless;
     }
 
