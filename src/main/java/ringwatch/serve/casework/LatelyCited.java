@@ -16,8 +16,8 @@ import ringwatch.pipeline.sink.Citations.Cited;
  * comes through the log, after its transfer, and few transfers have any. So this node can clear all others by itself. Owned by the front loop.
  */
 final class LatelyCited {
-    /** It keeps one to two times as many ids, which is some minutes' worth at the peak. */
-    static final int GENERATION = 1 << 15;
+    /** It keeps one to two times as many ids, in up to 8 MiB. A backlog that outlasts them must ask every shard. */
+    static final int GENERATION = 1 << 18;
 
     /** The keys of the ids that were cited from a position on. Queries read them meanwhile. */
     private record Generation(long after, LongSet ids) {
