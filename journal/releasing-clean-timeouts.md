@@ -22,6 +22,8 @@ Three things make it quick.
 - It asks whether this check has ended, and not whether all earlier ones have. The queue of timeouts does the latter, by which one hard search would hold up every release.
 - A standing looks for citing cases on every shard, which is 60 or 240 scans for each transfer, against about 15 reads for all the rest. A batch reads each shard's few alerts since its oldest transfer instead, and looks up only what those cite.
 
+The last of those [grew dear with the cluster, and has been replaced](the-cost-of-a-release.md).
+
 With five nodes on 12 cores, an idle cluster answered a waiting caller 14 ms after the checks' end, and 33 ms at worst in ten tries. Right after an import, while the compilers ran, the median was 81 ms and the worst 191.
 What each of the three gains by itself was not measured.
 

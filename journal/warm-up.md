@@ -162,4 +162,4 @@ Half of the compiling is left. The rehearsal has no mesh and no feed, and its ti
 Transfers that come during an encore share the cores with it until the first is announced, and then with its clearing up. We did not time that.
 
 At full size all nodes had the encore, for the 39 s between being ready and the load's first transfer. The rate then rose to 30,000 a second within 45 s with 0.03 percent timeouts and no refusal, and so reached it 84 s after they were ready. No quicker ramp was tried.
-At 57,000 a second [the first burst threw much of that code away](a-flight-record.md#the-third-question).
+At 57,000 a second [the first burst threw much of that code away](a-flight-record.md#the-third-question). The rehearsal [has had bad seconds since](rehearsing-the-bad-second.md), and its encore waits for an import.
