@@ -61,7 +61,10 @@ final class LatencyTarget {
     /** Hosts can be slow at any load, as while code is compiled again. So the target is cut further only if more than this share is late. */
     private static final double LEAST_SHARE = 0.5;
 
+    /** The limit is taken to have room for at most this multiple of the present rate. It is underused below this share of its time. */
     private static final double MOST_SLACK = 1.4;
+
+    private static final double UNDERUSED = 0.88;
 
     private final ClusterLoad cluster;
 
@@ -85,13 +88,12 @@ final class LatencyTarget {
     }
 
     long nanos() {
-        long roomyNanos = Math.min((restingNanos() + openNanos()) / 2, Math.max(restingNanos(), SLOWEST_NANOS));
-        return needsRoom() ? (long) (share * (double) roomyNanos) : strictNanos();
+        return (long) (share * (double) aimNanos());
     }
 
     /** The same for lines that lose nothing by waiting. */
     long strictNanos() {
-        return (long) (share * (double) restingNanos());
+        return (long) (Math.min(1, share) * (double) restingNanos());
     }
 
     long restingNanos() {
@@ -183,7 +185,11 @@ final class LatencyTarget {
         steps = cluster.latencyNanos() < nanosAt(LOWEST) ? -MOST_STEPS : steps;
         double unqueued = (double) queuedNanos() / (double) restingNanos();
         double least = cluster.lateShare() > LEAST_SHARE ? 0 : isTooSlow || isFlooded ? LEAST_SHARE : unqueued;
-        share = Math.clamp(share * (1 - STEP * steps), Math.min(share, least), 1);
+        // Answers come in lumps, so a limit is never all used. Where trips are long that keeps the rate down, so it
+        // grows until they take their time.
+        boolean isUnderused = isHolding && hasLongTrips() && meanNanos < UNDERUSED * (double) aimNanos();
+        double most = isUnderused ? MOST_SLACK : Math.max(1, share - MOST_STEPS * STEP / 2);
+        share = Math.min(most, Math.max(share * (1 - STEP * steps), Math.min(share, least)));
     }
 
     /**
@@ -191,7 +197,16 @@ final class LatencyTarget {
      * Some timeouts cost less than that, except in a flood.
      */
     private boolean needsRoom() {
-        return !isFlooded && (isOftenLate() || 2 * cluster.logNanos() > nanosAt(RESTING));
+        return !isFlooded && (isOftenLate() || hasLongTrips());
+    }
+
+    private boolean hasLongTrips() {
+        return 2 * cluster.logNanos() > nanosAt(RESTING);
+    }
+
+    private long aimNanos() {
+        long roomyNanos = Math.min((restingNanos() + openNanos()) / 2, SLOWEST_NANOS);
+        return Math.max(restingNanos(), needsRoom() ? roomyNanos : 0);
     }
 
     private long usualNanos() {
