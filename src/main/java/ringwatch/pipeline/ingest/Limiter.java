@@ -70,7 +70,7 @@ final class Limiter {
         inTheWay -= cluster.isStalled() && !overload.isTight() ? (int) (rate * PAUSE_NANOS) : 0;
         boolean passes = sender.isWithinShare()
                 && (overload.isShedding() || sender.isBesideFlood)
-                && sender.inFlight <= PASSING_PART * sender.given()
+                && sender.inFlight <= PASSING_PART * sender.usuallyGiven()
                 && inTheWay
                         < limit.size()
                                 + (sender.isBesideFlood

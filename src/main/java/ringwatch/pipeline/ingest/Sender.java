@@ -104,6 +104,11 @@ final class Sender {
         return letIn.recent;
     }
 
+    /** The same, but less for a sender that has only just begun. */
+    double usuallyGiven() {
+        return Math.min(letIn.recent, 2 * letIn.lasting);
+    }
+
     boolean isIdle() {
         return sent.lasting + searches.lasting + offered.get() + searched < 0.1 && underWay.get() == 0;
     }
