@@ -167,6 +167,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [strict-tests](strict-tests.md) | One deadline, and tests that can see a timeout | Current |
 | [an-audit-that-judges-again](an-audit-that-judges-again.md) | Missed findings and late alerts | Current |
 | [promise-check](promise-check.md) | Checking the promises from outside | Current |
+| [promises-of-0.4](promises-of-0.4.md) | What 0.4.0 promises, and the runs that judged it | Current |
 | [a-suite-for-upkeep](a-suite-for-upkeep.md) | Bad files and an operator's work, on real processes | Current |
 | [tests-on-two-cores](tests-on-two-cores.md) | Tests that pass on a small machine | Current |
 | [tests-side-by-side](tests-side-by-side.md) | One build, and four lanes of tests | Current |
