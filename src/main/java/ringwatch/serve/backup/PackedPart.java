@@ -4,7 +4,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.Sealed;
 
-/** A {@link Part} as it is stored, with all that the command must know of it. To decode and encode each fact would double its work. */
+/** A {@link Part} as it is stored, with all that the command must know of it. It then need not decode and encode each fact. */
 public record PackedPart(long erasedSince, @Nullable Cursor next, byte[] sealedPart) {
     public static final Sealed<PackedPart> SEALED = new Sealed<>(PackedPart.class, 101);
 

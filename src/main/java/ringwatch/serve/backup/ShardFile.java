@@ -46,7 +46,7 @@ record ShardFile(Shelf shelf, Vault vault, String backupId, int shard) {
                             .putInt(part.sealedPart().length)
                             .put(part.sealedPart())
                             .array();
-                    // A frame for each part packs faster than a stream does, and frames in a row read as one stream.
+                    // Frames in a row read as one stream.
                     out.write(vault.encrypts() ? Zstandard.compress(bytes, LEVEL, 0) : bytes);
                 }
             }

@@ -1,0 +1,46 @@
+# Backups in S3, and faster
+
+## An archive in a bucket
+
+An object cannot grow. Only the last of these was built.
+
+| Option | Outcome |
+| --- | --- |
+| Keep a folder, and upload its finished files | The newest 32 MiB would lie on one disk, for hours on a quiet hub |
+| An object for each block, merged later | A restore would race with the deletions, and a locked bucket forbids them |
+| An object for each block, every half second | Chosen. That is 173,000 objects a day, so a reader fetches 16 at once, and lists only from its backup on |
+
+Each block is created with `If-None-Match`, and named after the entry before it. So two writers cannot fork the archive: the loser reads the winner's block, and goes on behind it. The same step takes care of a write that arrives after it was given up.
+The lease in `lock` only makes the second writer end. It compares no clocks, and nothing saved depends on it.
+
+The client gets its keys from variables or a profile. AWS's default chain would also ask a metadata service, which no test here can stand in for.
+All this has met only SeaweedFS.
+
+## Speed
+
+The aim was three times as fast on the same cores. **The command needs a quarter of the processor time, but was only 2.6 times as fast on two cores, and 1.5 times on eight.**
+
+Five nodes had 24 cores of an otherwise idle machine with 32 AMD EPYC cores, and 37 million events (`--seed 7 --scale 0.02`). Old and new ran in turns, three times each. The times include reading back. `bench/backup` ran the rows for two cores, just after the same nodes had served those for eight.
+
+| The command's cores | gzip and SHA-256, plain | Zstandard, encrypted |
+| --- | --- | --- |
+| 2: seconds | 140, 123, 145 | 53, 54, 64 |
+| 2: seconds of processor time | 238, 208, 247 | 57, 55, 67 |
+| 8: seconds | 89, 85, 93 | 61, 55, 70 |
+| 8: seconds of processor time | 162, 152, 164 | 66, 59, 72 |
+| Bytes | 3.27 GB | 3.15 GB |
+
+On two cores, part of the gain is the optimising compiler, which the launcher now leaves on for `backup`: the JDK's fast AES needs it.
+
+The command now uses about one core, and eight are no faster than two. So it waits for the nodes, with four pages under way. We did not raise that number, since it is what spares live traffic, and we have not measured what a backup costs that traffic.
+A cluster of 28 graph nodes or more has at least 14 pages under way, so it should gain more. No backup at full size has been timed since.
+
+Single runs on a busy machine, with 9 million events, gave each step's processor time. About 13 s of each is the JVM's start and its compilers.
+
+| Step | Seconds |
+| --- | --- |
+| Before | 48 |
+| Zstandard at level 1, and AES-GCM in the place of SHA-256 | 30 and 33, with a profiler |
+| Each page is stored as its node sent it, and the next is fetched meanwhile | 28 and 29 |
+
+We had guessed that decoding and encoding each fact was half of what remained. It was not. A frame for each page in the place of one stream, and more threads to receive, were not measured by themselves.
