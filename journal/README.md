@@ -24,6 +24,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [halving-the-packets](halving-the-packets.md) | Steering that kept idle links busy, and answering on the sockets' thread | Current |
 | [changing-members](changing-members.md) | Adding and removing nodes | Current |
 | [copying-a-shard](copying-a-shard.md) | How a node with an empty disk gets its shards | Current |
+| [waiting-for-a-rebuild](waiting-for-a-rebuild.md) | No read waits for buffered facts, and a fetch does its own slow work | Current |
 | [surviving-a-bug](surviving-a-bug.md) | What an exception stops | Current |
 | [sites](sites.md) | No site's loss is fatal | Current |
 | [a-site-returns](a-site-returns.md) | Why a site's return did more harm than its loss | Current |
@@ -33,6 +34,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [a-fourth-seat](a-fourth-seat.md) | A site that is away lends one of its seats | Replaced by the next, from format 6 |
 | [six-seats](six-seats.md) | A log that goes on by itself, and the model that checks it | Current |
 | [the-price-of-a-move](the-price-of-a-move.md) | The lead moves only once staying has cost as much | Current |
+| [a-starved-member](a-starved-member.md) | Electing a sound member when a site is lost, and needless moves | Current |
 | [a-trip-through-the-log](a-trip-through-the-log.md) | Every millisecond of a trip, and how often to make an entry | Current |
 | [mirrors](mirrors.md) | Further zones on the same data | Current |
 | [stamps-need-three-clocks](stamps-need-three-clocks.md) | Refusing a stamp that may be wrong | Current |
@@ -98,6 +100,10 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [ten-minutes-on-one-machine](ten-minutes-on-one-machine.md) | What grows while a high rate is held | Current |
 | [retention](retention.md) | Forgetting | Current |
 | [backup-and-restore](backup-and-restore.md) | A backup at one entry of the log | Current |
+| [encrypted-backups](encrypted-backups.md) | One key in the cluster's folder, and what it seals | Current |
+| [backups-in-s3](backups-in-s3.md) | One interface for a folder and a bucket, and faster backups | Current |
+| [hardened-hosts](hardened-hosts.md) | No temporary folder, read-only settings, and hosts that move | Current |
+| [an-image-and-a-client](an-image-and-a-client.md) | The image, the bill of materials and the client's own jar | Current |
 | [archive](archive.md) | Copying the log, and restoring on each host | Current |
 | [a-clone-of-an-archive](a-clone-of-an-archive.md) | Keeping the log for a clone's original | Current |
 | [a-full-cluster](a-full-cluster.md) | Forgetting edges before refusing | Current |
@@ -116,9 +122,9 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | --- | --- | --- |
 | [admission](admission.md) | How much to let in | Replaced by one-queue |
 | [rationing](rationing.md) | When refusals begin and end, and whom they meet | Replaced by the next |
-| [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Current, as changed by the next |
-| [after-a-stall-or-a-flood](after-a-stall-or-a-flood.md) | Why a stall's queue was shed, and starved nodes in a flood | Current |
-| [shedding-that-ends](shedding-that-ends.md) | Why shedding fed itself on busy hosts | Current |
+| [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Replaced by one-limit |
+| [after-a-stall-or-a-flood](after-a-stall-or-a-flood.md) | Why a stall's queue was shed, and starved nodes in a flood | Replaced by one-limit |
+| [shedding-that-ends](shedding-that-ends.md) | Why shedding fed itself on busy hosts | Replaced by one-limit |
 | [one-limit](one-limit.md) | A smaller admission and a library's limiter against today's | Neither is in force |
 | [http-layer](http-layer.md) | Which thread runs a request | Current, but for the number of loops |
 | [the-way-in](the-way-in.md) | What HTTP, the front loop and the writer cost, and the JVM flags that did not pay | Current |
@@ -142,7 +148,9 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [second-approvals-in-the-ledger](second-approvals-in-the-ledger.md) | The ledger, and no route, holds back what needs a second name | Current |
 | [holds-that-expire](holds-that-expire.md) | Expiry with no stored cursor | Current |
 | [releasing-clean-timeouts](releasing-clean-timeouts.md) | Who releases a timeout, and how fast | Current |
+| [the-cost-of-a-release](the-cost-of-a-release.md) | Why a release took 9 ms, and what replaced its questions | Current |
 | [a-switch-and-a-bridge](a-switch-and-a-bridge.md) | One token for all banks, and exactly one reply in Kafka | Current |
+| [banks-share-the-work](banks-share-the-work.md) | What a bank may see and do, paged queues, and the report | Current |
 | [outcomes](outcomes.md) | What became of a payment, with no guessed match | Current |
 | [whether-money-moved](whether-money-moved.md) | One rule for checks, traces, expiry and queues | Current |
 | [one-standing](one-standing.md) | All that bears on a payment, and one value for having seen it | Current |
@@ -159,6 +167,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | --- | --- | --- |
 | [warm-up](warm-up.md) | Warming a node before it is ready | Current |
 | [a-flight-record](a-flight-record.md) | What the worst seconds were made of | Current |
+| [rehearsing-the-bad-second](rehearsing-the-bad-second.md) | Warming the code of stalls, floods and elections | Current |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase at full size, beside the hardware's limit | Current |
 | [stalls](stalls.md) | The collector, the C heap and upkeep | Current, but upkeep goes in turns |
 | [a-compiler-bug](a-compiler-bug.md) | One optimisation of the JVM stays off | Current |
 | [finding-node-processes](finding-node-processes.md) | Which process is a node | Current |
