@@ -51,6 +51,8 @@ The releases before the stall already put that run on another course, and in the
 
 60,000 after a stall at 30,000 a second was not run, since 12 cores carry about 8,000. If it misses, first look at the ledger's cost for each release: every node hashes eight things of its precondition.
 
+The pace has since become [a rate](one-limit.md#the-design), which also gives way while transfers wait. Batches that grew by a quarter had each put 30 ms of work on busy writers before any lag showed. Seed 15056 now passes.
+
 ## Smaller decisions
 
 - The rule goes by state, like expiry. So setting it releases the backlog, and a timeout is released when its dispute ends. What a restore brought is left out, since it may have been rejected after the backup.
