@@ -52,7 +52,8 @@ final class WriteSet {
         NUMBERING,
         OUTCOMES,
         PROVIDER,
-        HOLDERS
+        HOLDERS,
+        ANY_TEXT_RULE
     }
 
     /** Of accounts, identifiers and outcomes, which come by the million. */
@@ -214,6 +215,10 @@ final class WriteSet {
             case Event.RulesChanged(var rules, var fields) -> {
                 fields.forEach(field -> put(rule(field), value(rules.get(field))));
                 rules.texts().forEach(text -> put(rule(text.name()), text.digest()));
+                if (!rules.texts().isEmpty()) {
+                    // The ledger does not know their names, so a read of all rules cannot claim each.
+                    touch(others, thing(Kind.ANY_TEXT_RULE));
+                }
                 rules.reasonRules().settings().forEach(setting -> put(rule(setting.name()), setting.digest()));
             }
             case Event.RetentionChanged(var retention) ->
@@ -302,6 +307,7 @@ final class WriteSet {
                 for (long rule : ALL_RULES) {
                     put(rule, TOUCHED);
                 }
+                touch(others, thing(Kind.ANY_TEXT_RULE));
             }
             case Thing.Outcomes(long position) ->
                 touch(rows, thing(Kind.OUTCOMES).putLong(position));

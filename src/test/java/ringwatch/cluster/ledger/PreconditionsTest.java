@@ -19,6 +19,7 @@ import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.base.model.Retention;
 import ringwatch.base.model.Rules;
+import ringwatch.base.model.TextRule;
 import ringwatch.base.wire.Codec;
 
 class PreconditionsTest {
@@ -95,6 +96,8 @@ class PreconditionsTest {
 
     static Stream<Reading> readings() {
         var forgot = new Event.Forgot(new Cutoff(2, 1, 1, 0, 0, 0, 0));
+        var textChange =
+                new Event.RulesChanged(Rules.DEFAULT.with(List.of(new TextRule("banks_resolve", "[]"))), List.of());
         return Stream.of(
                 new Reading(
                         new Thing.Flags(A),
@@ -105,6 +108,8 @@ class PreconditionsTest {
                 new Reading(new Thing.Actions(Action.Target.CASE, A), onCase(Action.Verb.NOTE), release()),
                 new Reading(new Thing.AnyCase(), onCase(Action.Verb.TAKE), onCase(Action.Verb.NOTE)),
                 new Reading(new Thing.AnyConfirmation(), onCase(Action.Verb.CONFIRM), onCase(Action.Verb.TAKE)),
+                new Reading(new Thing.AllRules(), rule(Rules.Field.BUSY_LIMIT, 7), release()),
+                new Reading(new Thing.AllRules(), textChange, release()),
                 new Reading(new Thing.TransferRecord(1), forgot, release()));
     }
 
