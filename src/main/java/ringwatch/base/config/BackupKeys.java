@@ -37,7 +37,10 @@ public record BackupKeys(Path file, List<Key> keys) {
     public static BackupKeys read(Path file) throws IOException {
         var keys = new ArrayList<Key>();
         try (var in = Files.newInputStream(file)) {
-            var lines = new String(in.readNBytes(MOST_BYTES), ISO_8859_1).lines();
+            // An editor may have saved it with a byte order mark, or in UTF-16. Only ASCII counts.
+            var lines = new String(in.readNBytes(MOST_BYTES), ISO_8859_1)
+                    .replaceAll("[\\x00\\x80-\\xFF]", "")
+                    .lines();
             for (var line : lines.map(String::strip).toList()) {
                 if (!line.isEmpty() && !line.startsWith("#")) {
                     keys.add(parse(line).orElseThrow(() -> unsound(file)));

@@ -20,6 +20,9 @@ public record Keying(ClusterFolder folder) {
     /** Until then the cluster may go back to a release that reads only plain files. */
     private static final int FIRST_FORMAT = 6;
 
+    /** A new key, and whether its file has the one before it too. */
+    public record Replacement(BackupKeys.Key key, boolean hasFormer) {}
+
     public String advice() {
         return "No backup or archive can be restored without " + folder.backupKeyFile()
                 + ". Keep a copy of it away from the cluster, and away from the backups.";
@@ -59,16 +62,18 @@ public record Keying(ClusterFolder folder) {
     }
 
     /** The file has the key before the ledger names it, so a crash between the two leaves the old one in use. */
-    public BackupKeys.Key replace(RingwatchClient client) throws IOException {
+    public Replacement replace(RingwatchClient client) throws IOException {
         var cluster = folder.config().id();
-        if (Backup.tell(client, cluster.toString(), null, _ -> true).format() < FIRST_FORMAT) {
+        var before = Backup.tell(client, cluster.toString(), null, _ -> true);
+        if (before.format() < FIRST_FORMAT) {
             throw new Failure("The cluster gets its first key from `upgrade --finish`");
         }
         try (var _ = folder.lock()) {
+            boolean hasFormer = keyIn(keys(), before.archives().keyId()).isPresent();
             var key = folder.addBackupKey(cluster);
             var note = new Archives.Note.Keyed(key.id(), true);
             Backup.tell(client, cluster.toString(), note, now -> key.id().equals(now.keyId()));
-            return key;
+            return new Replacement(key, hasFormer);
         }
     }
 

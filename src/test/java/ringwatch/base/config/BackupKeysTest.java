@@ -1,5 +1,8 @@
 package ringwatch.base.config;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,7 +44,7 @@ class BackupKeysTest {
     }
 
     @Test
-    void aFileThatWasMistypedOrIsNoKeyIsRefusedButOtherLineEndsAreNot() throws IOException {
+    void aFileThatWasMistypedOrIsNoKeyIsRefusedButOneThatAnEditorSavedAgainIsNot() throws IOException {
         var folder = create("hub");
         var keys = folder.backupKeys().keys();
         var text = Files.readString(folder.backupKeyFile());
@@ -51,8 +54,10 @@ class BackupKeysTest {
             Files.writeString(copy, wrong);
             assertThatThrownBy(() -> BackupKeys.read(copy)).hasMessageContaining("is damaged");
         }
-        Files.writeString(copy, text.replace("\n", "\r\n"));
-        assertThat(BackupKeys.read(copy).keys()).isEqualTo(keys);
+        for (var charset : List.of(UTF_8, UTF_16LE, UTF_16BE)) {
+            Files.writeString(copy, "\uFEFF" + text.replace("\n", "\r\n"), charset);
+            assertThat(BackupKeys.read(copy).keys()).isEqualTo(keys);
+        }
     }
 
     private ClusterFolder create(String name) {

@@ -117,7 +117,9 @@ class AllSitesLostIT {
     }
 
     private void replaceTheKey(LocalCluster old, Path offSite, LocalCluster.Running archiver) throws Exception {
-        old.run("backup", "--new-key").succeeded();
+        assertThat(old.run("backup", "--new-key").succeeded().out()).doesNotContain("lacks");
+        Files.copy(offSite.resolve("backup.key"), old.folder().backupKeyFile(), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(old.run("backup", "--new-key").succeeded().out()).contains("overwrite no other copy");
         var second = old.spawnAlone("archive", "--dir", offSite, scratch.resolve("second"));
         assertThat(second.finish().err()).contains("lacks the cluster's key");
         old.await("its warning", () -> contentOf(archiver.err().toFile()).contains("goes on under its old key"));
