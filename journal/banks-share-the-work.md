@@ -8,6 +8,7 @@ In a trial, 28 of 58,593 innocent transfers were stopped. At peak that is 50,000
 
 It is the rule of expiry and late checks, with one part left out. They pay only what is *undisputed*: no stopping finding, no open case, and unopposed. A bank must be able to pay over its transfer's own alert, so for it the transfer need only be *unopposed*.
 The standing, its precondition and the saving are the analyst's. The precondition also covers all rules, so a threshold that is lowered meanwhile cannot turn a bank's release into a request.
+At first "all rules" left out those that are no number, such as `banks_resolve` itself. In 1 of 15 races on a running cluster, a release was saved just after that rule had been emptied. A change of any such rule now writes one further thing, which a read of all rules claims.
 
 | Doubt | Taken | Why |
 | --- | --- | --- |
@@ -24,6 +25,8 @@ The standing, its precondition and the saving are the analyst's. The preconditio
 | Keep all that waits in each node's memory | Needs no format, but a hub that never resolves has a million more a day, and each start reads every stop |
 | Index a stop, and erase that at its resolution | A backup is the stores cut at a horizon, which holds only while they grow |
 | **Index each stop by bank, and remember the resolved stretches** | Taken. Two small facts for a stopped transfer, and none for an approved one. The queue of timeouts now walks its list with the same code |
+
+A feed's cursor stays good in a restore if it lies within the backup. This list's cannot, since a payment before it may have been resolved after the backup, and then waits again.
 
 ## Traced money
 

@@ -154,8 +154,7 @@ export async function timeoutsPage(visit) {
 
 /** @param {Visit} visit */
 export async function waitingPage(visit) {
-  /** @type {Page<Transfer>} */
-  const { items, next } = await json(`waiting?${visit.query}&limit=${ROWS}`);
+  const { items, next } = await readWaiting(visit.query);
   const rows = table(
     items,
     {
@@ -179,6 +178,23 @@ export async function waitingPage(visit) {
     ),
     listed(visit, { items, complete: !isFull, next: isFull ? next : null }, "Nothing waits here.", rows),
   ];
+}
+
+/**
+ * A full page, or all that is left. Only an empty answer tells that nothing follows.
+ * @param {URLSearchParams} start
+ */
+async function readWaiting(start) {
+  const query = new URLSearchParams(start);
+  /** @type {Transfer[]} */
+  const items = [];
+  for (;;) {
+    /** @type {Page<Transfer>} */
+    const page = await json(`waiting?${query}&limit=${ROWS - items.length}`);
+    items.push(...page.items);
+    if (!page.items.length || items.length >= ROWS) return { items, next: page.next };
+    query.set("after", page.next);
+  }
 }
 
 /**

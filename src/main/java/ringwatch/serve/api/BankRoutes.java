@@ -13,16 +13,20 @@ import ringwatch.serve.casework.BankAlerts;
 
 /** Tells each bank of its payments that wait and of the strong alerts on its own accounts, and of nothing that is another's. */
 final class BankRoutes {
-    private static final int BYTES_PER_TRANSFER = 512;
+    /** Beyond what {@link Paging} reserves for an item. */
+    private static final int BYTES_PER_TRANSFER = 384;
 
     private final Service service;
     private final Currency currency;
     private final Paging alerts;
+    private final Paging stops;
 
     BankRoutes(Service service, Currency currency, Lineage lineage) {
         this.service = service;
         this.currency = currency;
         this.alerts = new Paging(lineage, Lineage.Fork::alerts);
+        // What was resolved after a backup waits again in its restore, so no earlier cursor is good there.
+        this.stops = new Paging(lineage, _ -> 0);
     }
 
     void addTo(Routes routes) {
@@ -42,12 +46,15 @@ final class BankRoutes {
         Problem.requireFormat6(service.format(), "/v1/waiting");
         int limit = Paging.limit(call);
         call.reserve((long) limit * BYTES_PER_TRANSFER);
-        return call.read(
-                service.casework().waiting(call.bank(), Paging.after(call), limit),
-                () -> Cursors.bad("after", Paging.cursor(call)),
+        var bank = call.bank();
+        return stops.read(
+                call,
+                Paging.cursor(call),
+                limit,
+                (after, most) -> service.casework().waiting(bank, Math.max(0, after), most),
                 page -> {
                     var mayResolve = BanksResolve.in(service.rules());
-                    return new Paging.Part<>(page.items(), Long.toString(page.next()), false).reply(stored -> json -> {
+                    return page.reply(stored -> json -> {
                         var row = Objects.requireNonNull(stored.row());
                         json.writeStringProperty(
                                 "id",

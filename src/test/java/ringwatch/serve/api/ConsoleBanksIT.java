@@ -36,6 +36,11 @@ class ConsoleBanksIT extends ConsoleStory {
         browser.press("Next page");
         browser.sees("north:n101", "0.50", "First page");
         picture("waiting");
+        // A page can be short before the end, as where the stops from before an upgrade end.
+        browser.pretend("v1/waiting?&limit=100", ana.get("/v1/waiting?limit=2").body());
+        browser.press("First page");
+        browser.press("Next page");
+        browser.sees("north:n101", "First page");
 
         browser.press("Cases");
         browser.sees("Payment to the mule M101");

@@ -29,16 +29,21 @@ class RestoredFeedsIT {
         Map<String, String> kept;
         Map<String, String> lost;
         Map<String, String> afterRestore;
+        String waitedThrough;
         try (var first = up("first")) {
             addToEveryFeed(first, "A");
             kept = ends(first);
             first.run("backup", firstBackup).succeeded();
             addToEveryFeed(first, "LOST");
             lost = ends(first);
+            waitedThrough = end(first, "waiting");
         }
         try (var second = up("second", "--restore", firstBackup)) {
             addToEveryFeed(second, "B");
             addToEveryFeed(second, "C");
+            assertThat(page(second, "waiting", waitedThrough).problem()).contains("answered 400", "from cursor 00");
+            page(second, "waiting", "00").orThrow();
+            page(second, "waiting", end(second, "waiting")).orThrow();
             assertRefused(second, lost);
             assertFollowedBy(second, kept, 2);
             afterRestore = ends(second);
@@ -111,14 +116,11 @@ class RestoredFeedsIT {
     }
 
     private static Map<String, String> ends(LocalCluster cluster) {
-        return FEEDS.stream()
-                .collect(toMap(
-                        feed -> feed,
-                        feed -> page(cluster, feed, "0")
-                                .orThrow()
-                                .json()
-                                .required("next")
-                                .asString()));
+        return FEEDS.stream().collect(toMap(feed -> feed, feed -> end(cluster, feed)));
+    }
+
+    private static String end(LocalCluster cluster, String feed) {
+        return page(cluster, feed, "0").orThrow().json().required("next").asString();
     }
 
     private static void assertRefused(LocalCluster cluster, Map<String, String> cursors) {
