@@ -35,6 +35,9 @@ public record BackupKeys(Path file, List<Key> keys) {
     }
 
     public static BackupKeys read(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw new IOException(file + " is a folder. Give the file backup.key");
+        }
         var keys = new ArrayList<Key>();
         try (var in = Files.newInputStream(file)) {
             // An editor may have saved it with a byte order mark, or in UTF-16. Only ASCII counts.

@@ -53,11 +53,12 @@ final class BackupCommand extends Printing implements Callable<Integer> {
         try (var client = new RingwatchClient(dir.clientSettings().withThreads(THREADS))) {
             if (to == null) {
                 var replacement = keying.replace(client);
-                out().println("The new key is " + replacement.key().id()
-                        + (replacement.hasFormer()
-                                ? ". Give each archiver the new file."
-                                : ". The file lacks the key before it, which earlier backups and archives need."
-                                        + " So overwrite no other copy: append this file to each, also to each archiver's."));
+                out().println(
+                                "The new key is " + replacement.key().id()
+                                        + (replacement.hasFormer()
+                                                ? ". Give each archiver the new file."
+                                                : ". The file lacks the key before it, which earlier backups and archives need."
+                                                        + " So overwrite no other copy: append this file to each, also to each archiver's."));
                 out().println(keying.advice());
                 return 0;
             }

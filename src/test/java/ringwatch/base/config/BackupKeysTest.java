@@ -54,6 +54,7 @@ class BackupKeysTest {
             Files.writeString(copy, wrong);
             assertThatThrownBy(() -> BackupKeys.read(copy)).hasMessageContaining("is damaged");
         }
+        assertThatThrownBy(() -> BackupKeys.read(folder.dir())).hasMessageContaining("hub is a folder");
         for (var charset : List.of(UTF_8, UTF_16LE, UTF_16BE)) {
             Files.writeString(copy, "\uFEFF" + text.replace("\n", "\r\n"), charset);
             assertThat(BackupKeys.read(copy).keys()).isEqualTo(keys);
