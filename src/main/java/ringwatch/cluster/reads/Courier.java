@@ -87,8 +87,8 @@ final class Courier {
     /** By group, the batch that still takes questions. */
     private @Nullable QuestionBatch[] filling = new QuestionBatch[0];
 
-    /** By group, the last batch that was sent {@linkplain QuestionBatch#open open}. */
-    private @Nullable QuestionBatch[] leaving = new QuestionBatch[0];
+    /** By group, the id of the last attempt that was sent {@linkplain QuestionBatch#open open}. */
+    private long[] leaving = new long[0];
 
     private final ArrayDeque<QuestionBatch> unsent = new ArrayDeque<>();
     private final HeldBack heldBack = new HeldBack();
@@ -125,7 +125,7 @@ final class Courier {
         var group = groups.of(shard);
         if (filling.length < groups.count()) {
             filling = new QuestionBatch[groups.count()];
-            leaving = new QuestionBatch[groups.count()];
+            leaving = new long[groups.count()];
         }
         var batch = filling[group.number()];
         if (batch == null || batch.version != groups.version() || batch.size() == batchSize) {
@@ -170,7 +170,6 @@ final class Courier {
             shards.count(Wait.ASKER, now - arrivedNanos);
         }
         if (batch != null) {
-            forget(leaving, batch);
             batch.heldBy.rem(attempt.node);
             batch.take(replies.answers(), shards.failureLog());
             if (batch.isWanted()) {
@@ -251,12 +250,8 @@ final class Courier {
 
     /** It takes no further questions. */
     private void close(QuestionBatch batch) {
-        forget(filling, batch);
-    }
-
-    private static void forget(@Nullable QuestionBatch[] byGroup, QuestionBatch batch) {
-        if (batch.group.number() < byGroup.length && batch.equals(byGroup[batch.group.number()])) {
-            byGroup[batch.group.number()] = null;
+        if (batch.group.number() < filling.length && batch.equals(filling[batch.group.number()])) {
+            filling[batch.group.number()] = null;
         }
     }
 
@@ -266,24 +261,21 @@ final class Courier {
         boolean awaitsPacket = lane == Lane.QUICK && !batch.isUrgent && node != shards.self();
         if (!awaitsPacket || batch.isAlone || !batch.isBrief()) {
             send(batch, node, Sent.FIRST, now);
-        } else if (joinsEarlier(batch, node, now)) {
+        } else if (joinsEarlier(batch, node)) {
             return;
         } else {
             var label = hand(batch, node, now);
             batch.open();
-            leaving[batch.group.number()] = batch;
+            leaving[batch.group.number()] = label.id();
             shards.sendOpen(node, () -> batch.asks(label));
         }
         pingUnknown(batch, now);
     }
 
-    /** A message costs its two nodes more than its questions do, and these leave just as soon in another. One that is overdue may have been given up. */
-    private boolean joinsEarlier(QuestionBatch batch, int node, long now) {
-        var earlier = leaving[batch.group.number()];
-        return earlier != null
-                && now - earlier.dueNanos < overdueNanos
-                && earlier.heldBy.contains(node)
-                && earlier.takeIn(batch);
+    /** A message costs its two nodes more than its questions do, and these leave just as soon in another. One that was given up is no longer among the attempts. */
+    private boolean joinsEarlier(QuestionBatch batch, int node) {
+        var earlier = attempts.get(leaving[batch.group.number()]);
+        return earlier != null && earlier.node == node && earlier.batch != null && earlier.batch.takeIn(batch);
     }
 
     private Label hand(QuestionBatch batch, int node, long now) {

@@ -95,6 +95,25 @@ class RouterTest {
     }
 
     @Test
+    void noQuestionJoinsAMessageThatWasGivenUpBeforeItsPacketLeft() {
+        fleet.isCut = (from, to) -> from == asker.id || to == asker.id;
+        fleet.run(2000);
+        asker.openNanos = Nanos.millis(25);
+        var first = new Job(0);
+        ask(first, Lane.QUICK);
+        fleet.run(17);
+        first.callOff();
+        fleet.run(5);
+
+        ask(new Job(0), Lane.QUICK);
+        fleet.run(5);
+        fleet.isCut = (_, _) -> false;
+        fleet.run(5000);
+
+        assertThat(waitedMillis).hasSize(1);
+    }
+
+    @Test
     void aMessageAndItsReminderWaitForTheNoticeOfAQuestionThatJoinedIt() {
         asker.openNanos = Nanos.millis(4);
         ask(new Job(0), Lane.QUICK);
