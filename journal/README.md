@@ -122,7 +122,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | --- | --- | --- |
 | [admission](admission.md) | How much to let in | Replaced by one-queue |
 | [rationing](rationing.md) | When refusals begin and end, and whom they meet | Replaced by the next |
-| [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Its queue is current. One-limit has replaced its limits and those of the next two |
+| [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Current, but for its limits |
 | [after-a-stall-or-a-flood](after-a-stall-or-a-flood.md) | Why a stall's queue was shed, and starved nodes in a flood | Replaced by one-limit |
 | [shedding-that-ends](shedding-that-ends.md) | Why shedding fed itself on busy hosts | Replaced by one-limit |
 | [one-limit](one-limit.md) | The limit in flight, and when shedding begins | Current |
