@@ -55,7 +55,7 @@ class ClocksTest {
         cluster.runUntil("a new leader commits", () -> cluster.witness.ledger.term() > term);
         var leader = cluster.leader();
         faults.jumpClock(leader, HOUR_MICROS);
-        cluster.runUntil("it is ready", leader::isReady);
+        cluster.runUntil("it says that it is ready", leader::saysItIsReady);
 
         assertThat(cluster.leader()).isSameAs(leader);
         assertNextStampIsTrue();

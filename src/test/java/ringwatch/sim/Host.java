@@ -282,6 +282,11 @@ final class Host {
         return machine.isRunning() && service != null && service.status().ready();
     }
 
+    /** As /readyz does, which also waits for a copy of every shard. */
+    boolean saysItIsReady() {
+        return isReady() && problemForClients().isEmpty();
+    }
+
     boolean isFull() {
         return service != null && service.fullness().isPresent();
     }

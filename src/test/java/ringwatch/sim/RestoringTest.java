@@ -62,9 +62,7 @@ class RestoringTest {
         new Banks(restored).begin(Banks.ALL, 600, Duration.ofMillis(300));
         restored.runUntil(
                 "every node says that it is ready",
-                () -> restored.hosts.stream()
-                        .allMatch(host ->
-                                host.isReady() && host.problemForClients().isEmpty()));
+                () -> restored.hosts.stream().allMatch(Host::saysItIsReady));
 
         var banks = new Banks(restored);
         banks.send(800, Duration.ofSeconds(3));

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.serve.shelf.Vault;
+import ringwatch.tools.cli.KeptKeys;
 
 /** People sign in through a provider, in a real browser on real nodes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -106,12 +108,16 @@ class SignInIT extends ConsoleStory {
     @Test
     @Order(3)
     void aBackupHasTheProviderButNotItsSecret(@TempDir Path scratch) throws Exception {
-        cluster.run("backup", scratch.resolve("backup").toString()).succeeded();
+        var backup = scratch.resolve("backup");
+        cluster.run("backup", backup).succeeded();
 
+        var vault = Vault.of(KeptKeys.of(backup));
         var bytes = new StringBuilder();
-        try (var files = Files.walk(scratch)) {
+        try (var files = Files.walk(backup)) {
             for (var file : files.filter(Files::isRegularFile).toList()) {
-                bytes.append(Files.readString(file, ISO_8859_1));
+                var name = file.getFileName().toString();
+                var plain = vault.unlock(Files.readAllBytes(file), name, name).orElseThrow();
+                bytes.append(new String(plain, ISO_8859_1));
             }
         }
         // The last character of a stored text is marked, and so matches nothing.
