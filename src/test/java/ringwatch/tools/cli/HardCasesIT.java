@@ -40,11 +40,9 @@ class HardCasesIT {
     private static final int EDGES_PER_LEG = 6;
 
     private static LocalCluster cluster;
-    private static Path logs;
 
     @BeforeAll
     static void up(@TempDir Path scratch) throws Exception {
-        logs = scratch;
         cluster = new LocalCluster(scratch, ZONES.size());
         var hosts = Collections.nCopies(ZONES.size(), "127.0.0.1");
         cluster.folder()
@@ -185,12 +183,9 @@ class HardCasesIT {
     private static void startEachInItsZone(int shift) throws IOException, InterruptedException {
         var processes = new ArrayList<Process>();
         for (int node = 0; node < ZONES.size(); node++) {
-            var builder = new ProcessBuilder(NodeJvm.command(cluster.folder(), node))
-                    .redirectErrorStream(true)
-                    .redirectOutput(
-                            logs.resolve("node-" + node + "-" + shift + ".log").toFile());
-            builder.environment().put("TZ", ZONES.get((node + shift) % ZONES.size()));
-            processes.add(builder.start());
+            var line = NodeJvm.command(cluster.folder(), node);
+            line.addAll(0, List.of("env", "TZ=" + ZONES.get((node + shift) % ZONES.size())));
+            processes.add(cluster.spawn(line).process());
         }
         cluster.await(
                 "all nodes",
