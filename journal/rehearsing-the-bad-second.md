@@ -43,6 +43,21 @@ These nodes have no TLS, and so no encore. The new build also has [cheaper relea
 
 **So it spares about half of what a stall throws away, and not all as we had hoped.** Timeouts are hardly fewer. On 33 + 6 machines with TLS, three nodes that we read were ready 30 to 31 s after a restart, where an earlier build had taken 32.
 
+### A cold step
+
+The mishaps take some of the rehearsal's time, so we feared a colder start. `bench/cold-start 0-31 0-31 7741 --rate 30000 --seconds 20 --approvals 0` ran on the same kind of machine, three times for each build, in turns.
+The later build also has a new admission, so the gain cannot be shared out.
+
+| | `b670e946` | `a32ce87b` |
+| --- | --- | --- |
+| `up`, s | 17.2; 12.0; 12.2 | 14.7; 13.4; 12.4 |
+| In time in the third second | 2,378; 12,188; 4,399 | 14,070; 13,827; 15,795 |
+| First odd second with 29,000 in time | None; 19; none | 13; 19; 13 |
+| Timeouts, % | 0.71; 0.30; 0.45 | 0.17; 0.10; 0.07 |
+| Refusals | 412,571; 265,663; 339,174 | 181,075; 246,672; 157,960 |
+
+It is no colder, but a step to 30,000 a second still takes 13 to 19 s to be carried.
+
 ## What stands in the way
 
 - **Much of the rehearsal is not counted.** While the optimising compiler has a queue, Java compiles methods with no counters for their branches. One rehearsal on a busy machine compiled 4,022 so, and another 148 with `-XX:Tier3DelayOn=100000`.

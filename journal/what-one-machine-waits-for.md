@@ -90,8 +90,33 @@ Three ramps of each, in turns, from seed 90517, which no tuning used. The later 
 - **The peak is no higher.** HTTP is a tenth cheaper and the client a twentieth. The other ranges overlap.
 - **The fall may be deeper now.** In two of the three, the query loops took 2 cores after it, and the compilers 5. The earlier build's query loops took nothing that showed.
 
+## What starts the fall
+
+`bench/ramp 7741 0.003 110000 115` reads the threads' times and the nodes' flight records. It ran three times for each build, in turns, each build with its own client.
+The later one has a new admission, [cheaper releases](the-cost-of-a-release.md), [a rehearsal of bad seconds](rehearsing-the-bad-second.md) and changes to the searches.
+
+| | `b670e946` | `a32ce87b` |
+| --- | --- | --- |
+| Knee, thousands a second | 66.9; 63.4; 62.5 | 64.0; 62.2; 62.7 |
+| Cores busy in the 5 s before the fall | 24.0; 25.1; 22.4 | 24.4; 22.6; 22.1 |
+| Threads that waited for a core | 6.5; 8.4; 5.2 | 8.5; 5.5; 4.9 |
+| Cores of the 15 check loops | 11.2; 11.5; 10.7 | 10.8; 10.8; 10.8 |
+| Cores of the five front loops | 1.5; 1.7; 1.4 | 1.6; 1.5; 1.5 |
+| Cores of the optimising compilers | 1.9; 2.1; 1.3 | 2.4; 1.2; 0.6 |
+| In time in the 6 s after the fall's first, thousands a second | 36; 34; 36 | 60; 47; 33 |
+
+**The knee has not moved, and 80,000 is missed.** The fall was shallower in two runs of three.
+
+- It is no pause, steal or disk. In the half seconds before the first hundreds of timeouts, no node collected for over 25 ms, the host took at most 20, and waits for the disk were at most 12.
+- All six fell with the check loops 71 to 77 percent busy, at about 170 µs a transfer. Front loops and writers were about a third busy.
+- **In all six, some node was flushing or merging in the three seconds before.** The loops that stood for 20 ms or more were mostly that upkeep and checks, the checks mostly inside a read of edges or facts.
+- Compiling rose with the first timeouts, and in no run clearly before them.
+
+So we think that upkeep takes the last slack from check loops that are three quarters full. **That is not shown.** Upkeep may run in most seconds at this rate, and every ramp had sent about as many transfers by its fall, so a checkpoint may come at about the same load each time.
+At these costs 80,000 would need 13.7 of the 15 check loops, and 28 to 30 cores. So cheaper checks come first, whatever starts the fall.
+
 ## What to try next
 
-1. Read each node's `bursts.csv` from a ramp, to learn what starts the fall.
-2. Hold releases of timeouts back while timeouts still come.
+1. Run a ramp of another steepness, and one with no checkpoints. If the knee moves, upkeep starts the fall.
+2. Halve the checks' 170 µs, which are half of all.
 3. Hold 55,000 for ten minutes at scale 0.05. The last rate that one machine sustained is the 50,000 of [0.2.0](five-nodes-on-32-cores.md).
