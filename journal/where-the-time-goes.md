@@ -110,3 +110,71 @@ We had meant to stop every node from applying every entry. But all that a front 
 ## The third question
 
 With this round's cures, does full size sustain 60,000 a second on a new seed, with approvals searched again? How soon after a restart does it carry 30,000, what do the new checks cost, and what do a stall of 2 s and a lost machine cost? Each of these is a promise about full size, so it takes 33 + 6 machines for an hour.
+
+**It missed 60,000 a second, and gave way at 46,000.** These hosts were busy: the mean graph machine lost 0.5 to 0.8 of a core, and a third of them often lost 1 to 2.5. So these figures cannot be compared with the first table's, and **we do not know what the cures gain at full size.** We did not try the earlier build on these machines.
+
+`6d1c4eb3` loaded scale 1 from seed 68423. All nodes were then restarted on `2fe60102`, under the default rules. The tracing patch ran on all, and the profiler on two. Each run was made once, in this order.
+
+| Run | Steal | Timeouts | Refusals | Result |
+| --- | ---: | ---: | ---: | --- |
+| 30,000 a second, reached in 10 s: the first 20 s | 0.35 | 3.1% | 59,300 | It began 19 s after the last node was ready, and 71 s after most were. The last was ready 94 s after the stop |
+| The next 20 s | 0.46 | 0.16% | 0 | |
+| The next 80 s | 0.58 | 0.099% | 0 | Just under the limit, from 59 s after the last node was ready |
+| Three nodes with all copies of their shards froze for 2 s; to the run's end 25 s later | 0.58 | 69,800 | 287,900 | **Miss.** Refusals went on for 15 s after the thaw, and the slowest alert took 5.4 s |
+| 60,000 a second, reached in 90 s | 0.55 | 8.9% | 37,000 a second | **Miss.** Refusals began at 46,000. It then decided 42,000 a second, and we stopped it after 90 s at the full rate. Its answers were not checked |
+| 36,000 for ten minutes, 25 s later | 0.62 | 1.56% | 281,800 | **Miss.** The p50 was 65 ms and the p99 296. Its two quietest minutes, at a steal of 0.5, had 0.09% and no refusal |
+| 30,000 for four minutes, with the new checks off and on | 0.7 | 0.36% | 0 | See below |
+| 30,000: the 28 s before a graph machine was destroyed | 0.78 | 1.39% | 0 | We chose 30,000 since these hosts did not carry 60,000 |
+| Until its 22 shards had three copies again, 246 s later | 0.58 | 0.23% | 596 | The refusals came in four seconds. The slowest alert took 4.0 s. No node ended, no edge went cold, and each had 2 GiB available |
+| The 175 s after that | 0.52 | 0.13% | 0 | |
+
+No checked answer was wrong, among 188,359 plants and the evidence of 49,745 alerts. Of the ten minutes' approvals, 60 were searched again, 58 of them exhaustively, and 1,153 were judged for `pass_through`. That took the clients about ten minutes, at a low priority beside the next runs.
+
+### The second table
+
+The transfers' rows are of the ten minutes at 36,000 a second. The limits and the methods are the first table's.
+
+| Phase | Took | The limit | Half had finished | 90% | The last; or the slowest 1% | Up to the 90%, the time went on | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | --- | --- | --- |
+| **The load**, in seconds from its start | **1,290** | **85** | **946** | **1,001** | **1,290** | Computing 52%, sending 12, the disk 1, steal 8, idle 27 | Two slower machines |
+| Accounts; nine loaders | 104 | 20 | 87 | 103 | 104 | Computing 51%, sending 8, steal 8, idle 32. The rehearsal now pauses for an import | Loaders got unequal shares. The first ended after 51 s |
+| Identifiers and flags | 166 | 20 | 252 | 256 | 270 | For identifiers: computing 30%, sending 15, steal 12, idle 44, waiting for the log | Flags ended 66 s after the last identifier. We do not know why |
+| History | 538 | 85 | 768 | 807 | 808 | Computing 56%, sending 15, the disk 1, steal 7, idle 21 | Unequal shares again |
+| Merging; 33 machines. These times include the rest of a node's rehearsal | 482 | 0 | 946 | 1,001 | 1,290 | Computing 47%, sending 4, the disk 1, steal 9, idle 39 | One machine's writer lagged by a minute until second 1,130, and merged only then. Another's host took 1.6 cores |
+| **A transfer** at the client, in ms | **65** | **17** | **65** | | **296** at the 99th, with resends | | |
+| At its node | 66, the mean | 15 | 59 | 96 | 160 at the 99th; 201 in the mean of that 1% | Waiting for the log 77%, for answers 13, for a batch 8, for a loop 2 | Slower machines: half of them went to a helper. 45% lost most in the check, and 37% in the log |
+| The way in | 5.4 | 0 | 4.8 | 8.2 | 16; 41 | Waiting for the node's next message | Admission's queue |
+| Saving | 14.7 | 5.1 | 13.1 | 20.7 | 39; 36 | Two periods of the log | Starved members and nodes |
+| Writing, by machine | 3.0 | 0.1 | 3.0 | 11.3 | 65 for the usual entry, and 370 for one in a hundred | Waiting for the entry 1.4 and for the writer 1.7, computing 1.3 | One starved machine was last for 48% of entries |
+| Announcing, with the writing | 19.3 | 5.1 | 17.4 | 29.7 | 59; 43 | Mostly three periods | With a third of the machines starved, some shard often has no quick copy. That is inferred |
+| Waiting for a check loop | 1.8 | 0 | 0.7 | 3.9 | 18; 11 | Waiting for a core | Its node's steal |
+| The check's rounds after the notice | 10.3 | 0 | 4.1 | 29.4 | 72; 51 | Waiting for answers. The mean check computes for 232 µs | More work: 13 answers at the median. One long wait explains 9% |
+| Recording the verdict | 14.2 | 5.1 | 12.7 | 19.9 | 36; 19 | Two periods of the log | As for saving |
+| The request and the reply | 6 | 2 | | | | The network, HTTP and the client | Not traced |
+| **Processor time** for a transfer, µs | **1,449**, and 2,006 with the tunnels | **300** | | | | Computing 29%, sending 16, sleeping and waking 4, the disk 1, steal 16, idle 33 | |
+
+Much of that time is fixed, so a lower rate makes it larger: the first cluster took 1,437 µs at 33,000 a second. The checks took 387, their sockets 258, the front loops 257, the writers 116, HTTP 82 and releases 63.
+
+### The new checks' cost
+
+`pass_through`, `from_mule`, `reported` and large rings were switched together, in turns of 20 s at 30,000 a second. The first 5 s of each turn are left out. Our first script's change back was refused for want of `seen`, so the 100 s before these turns all had them off.
+
+| In order | Off | On | Off | On | Off | On | Off |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| µs for a transfer: checks, their sockets and disk loops | 707 | 728 | 690 | 734 | 706 | 744 | 700 |
+| All processes | 1,518 | 1,518 | 1,487 | 1,538 | 1,614 | 1,503 | 1,464 |
+| Questions | 7.3 | 8.2 | 7.4 | 8.4 | 7.5 | 8.4 | 7.3 |
+| Timeouts, % | 0.11 | 0.09 | 0.11 | 0.29 | 0.26 | 0.16 | 0.19 |
+| Steal | 0.72 | 0.70 | 0.69 | 0.77 | 0.83 | 0.70 | 0.69 |
+
+They cost the checks 35 µs, or **2.3 percent of all.** At 60,000 a second the same 35 would be 3.3 percent. The total and the timeouts follow the steal, and show no difference.
+
+### What stands in the way
+
+| What | The measurement |
+| --- | --- |
+| Starved machines. Work leaves them, but every node still reads each entry, and a commit needs four of six members | Timeouts by minute went from 0.08% at a steal of 0.49 to 5.2% at 0.81. A quarter were the log's, and another tenth the writers' |
+| A stall leaves a cluster near its capacity with no room for the resends | It refused for 15 s after a stall of 2 |
+| A node that has been restarted has no filter of its ids, which only a store that began empty keeps. So its writer asks RocksDB about each new id | That was 31% of the writer, and 3% before a restart. Writers took 110 µs, where they had taken about 60. Storing or rebuilding that filter is the largest plain gain that we know of |
+| Releases still grow with timeouts | The `query` loops took 0.6 of a core in all in the quietest minutes, and 2.2 to 2.7 in the worst |
+| A load waits for its slowest machine | 289 of 1,290 s here, and 120 of 981 in the first run |
