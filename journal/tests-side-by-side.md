@@ -35,3 +35,8 @@ The figures are processor time, from one try each on a machine at a load of 50 t
 
 What is left is flat. An idle node with the quick compiler takes a fifth of a core, in its ticks and the log's heartbeats, so each test's cluster costs a core for as long as it lives.
 We left the oracle's ring search alone, though it is 72% of `HardSearchesTest`, since it must stay plain enough to trust.
+
+With all five cures and a hundred more tests, a run took 1,508 s, beside one other cluster. That is still far from the 15 minutes that we want.
+
+**A cause that we had missed.** That run timed out a transfer of `HardCasesIT`, whose deadline is 10 s. Linux shares busy cores out by session. Every other test's nodes have one each, but these shared Maven's with all test processes.
+Now each test process and each of those nodes has its own. The class had taken 433 s, and takes 30 alone.
