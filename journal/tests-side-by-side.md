@@ -40,3 +40,4 @@ With all five cures and a hundred more tests, a run took 1,508 s, beside one oth
 
 **A cause that we had missed.** That run timed out a transfer of `HardCasesIT`, whose deadline is 10 s. Linux shares busy cores out by session. Every other test's nodes have one each, but these shared Maven's with all test processes.
 Now each test process and each of those nodes has its own. The class had taken 433 s, and takes 30 alone.
+With that, and the machine to itself, the next run passed in 1,285 s. The lane of faults now sets the time: its promise check, the tests of the log and those of the API run in turn.
