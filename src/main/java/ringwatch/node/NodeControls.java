@@ -36,7 +36,7 @@ import ringwatch.serve.query.Read;
 /** Passes an operator's wishes to the parts of a node. */
 final class NodeControls implements Controls {
     /** Each is a trip through the log, so together they take a few seconds. */
-    private static final int SNAPSHOT_TRIES = 200;
+    private static final int TRIES = 200;
 
     private final ClusterConfig config;
     private final Keyring keyring;
@@ -81,7 +81,7 @@ final class NodeControls implements Controls {
     @Override
     public CompletableFuture<Read<Snapshot>> snapshot() {
         holds.renew();
-        return snapshot(SNAPSHOT_TRIES);
+        return snapshot(TRIES);
     }
 
     /** A snapshot has all unannounced rows in it, so it waits for a moment at which none lies in a parcel. */
@@ -178,11 +178,18 @@ final class NodeControls implements Controls {
 
     @Override
     public CompletableFuture<Read<Releases>> raiseFormat() {
+        return raiseFormat(TRIES);
+    }
+
+    /** A wish may be lost, be overtaken by the barrier after it, or reach a leader that has yet to hear of a node's release. */
+    private CompletableFuture<Read<Releases>> raiseFormat(int tries) {
         return releases().thenCompose(read -> {
-            if (read instanceof Read.Found<Releases>(var now)
+            if (tries > 0
+                    && read instanceof Read.Found<Releases>(var now)
+                    && now.format() < now.newestFormat()
                     && now.objectionTo(now.newestFormat()).isEmpty()) {
                 presence.tellLeader(new Releases.Raise(now.newestFormat()));
-                return releases();
+                return raiseFormat(tries - 1);
             }
             return CompletableFuture.completedFuture(read);
         });
