@@ -42,16 +42,18 @@ class FactsVolumeTest {
         }
     }
 
-    /** The first file of reference data needs no merge, and nor would files of rising keys. */
+    /** The first file needs no merge, and nor would files of rising keys. Unless it is flushed, its size depends on another thread. */
     @Test
     void filesThatAreYetToBeMergedHaveTakenTheRoomForThat() {
         try (var facts = FactFolder.open(folder, 1L << 30)) {
             var watched = RealMachine.lessWhatIsOwed(volume, volume, facts);
-            write(facts, Table.REFERENCE, random.longs(250_000));
+            write(facts, Table.REFERENCE, random.longs(80_000));
+            facts.flush();
+            write(facts, Table.REFERENCE, random.longs(170_000));
 
             facts.flush();
 
-            assertThat(watched.freeBytes()).isLessThan(volume.freeBytes() - 80_000_000);
+            assertThat(watched.freeBytes()).isLessThan(volume.freeBytes() - 100_000_000);
         }
     }
 
