@@ -1,6 +1,7 @@
 package ringwatch.serve.api;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Collectors;
@@ -9,6 +10,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.BankFlags;
 import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.TransferFile;
 
@@ -46,17 +48,21 @@ record OwnAccounts(Service service, Call call) {
                         }));
     }
 
-    /** Makes a fault of each row that does not flag one of them as a mule, and gives what keeps the rest so. */
+    /** Makes a fault of each row that is not one of the {@link BankFlags}, and gives what keeps the rest so. */
     CompletionStage<Precondition> keepOwnMules(RequestRows<Event> rows) {
         Problem.requireFormat6(service.format(), "flag");
-        var none = new Problem(404, "subject: a bank can only flag as a mule an account whose row names it");
+        var none = new Problem(
+                404,
+                String.format(
+                        Locale.ROOT,
+                        "subject: a bank can only flag as a mule an account whose row names it, that is not exempt and has under %,d transfers. Ask the hub's staff for any other",
+                        BankFlags.LARGE_TRANSFERS));
         var mules = rows.values().stream().flatMap(row -> muleIn(row).stream()).toList();
-        return call.read(service.casework().banksOf(mules), banks -> {
+        return call.read(service.casework().flagsOpenTo(bank(), mules), flags -> {
             rows.refuse(rows.values().stream()
-                    .filter(row ->
-                            muleIn(row).filter(mule -> banks.isAt(bank(), mule)).isEmpty())
+                    .filter(row -> muleIn(row).filter(flags.allowed()::contains).isEmpty())
                     .collect(Collectors.toMap(row -> row, _ -> none, (first, _) -> first)));
-            return banks.stillAt(bank());
+            return flags.premise();
         });
     }
 

@@ -338,6 +338,11 @@ public final class Casework {
                 AccountBanks.read(readers.archive.keys, reads, accounts, moment.lastPosition(), found(done)));
     }
 
+    public CompletableFuture<Read<BankFlags>> flagsOpenTo(String bank, List<Name> accounts) {
+        return inquiries.ofShards(
+                (moment, reads, done) -> BankFlags.read(keys(), reads, bank, accounts, moment, found(done)));
+    }
+
     /** What a report of a transfer tells the banks at which its money rests. */
     public CompletableFuture<Read<List<Alert.Arrival>>> arrivalsOf(TransferFile reported) {
         return after(

@@ -41,7 +41,7 @@ final class Neighbours {
     private static final int MAX_EDGES = 100_000;
 
     /** One look counts the transfers of some eighty accounts. */
-    private static final int MAX_COUNTED_EDGES = 10_000;
+    private static final int MAX_COUNTED_EDGES = BankFlags.LARGE_TRANSFERS;
 
     @WireId(707)
     record RefsOf(Name account, Direction direction, long position) implements Question.Query<Refs> {}

@@ -44,6 +44,10 @@ public record Surroundings(Thing centre, @Nullable AccountView account, List<Gro
             return new Count(value, true);
         }
 
+        boolean isBelow(long limit) {
+            return isExact && value < limit;
+        }
+
         Count plus(Count other) {
             return new Count(value + other.value, isExact && other.isExact);
         }

@@ -143,6 +143,8 @@ class BanksIT extends CaseworkStory {
         open("OURS", "north");
         open("OURS2", "north");
         open("THEIRS", "south");
+        open("OURSHOP", "north");
+        admin.post("/v1/flags", "{'subject':'OURSHOP','flag':'exempt'}").ok();
         admin.post("/v1/flags", "{'subject':'THEIRS','flag':'mule'}").ok();
         admin.overwrite("/v1/flags", "{'subject':'THEIRS','flag':'mule','remove':true}")
                 .ok();
@@ -151,6 +153,7 @@ class BanksIT extends CaseworkStory {
         var refusals = Stream.of(
                         "'THEIRS','flag':'mule'",
                         "'NOBODYS','flag':'mule'",
+                        "'OURSHOP','flag':'mule'",
                         "'OURS','flag':'mule','remove':true",
                         "'OURS','flag':'exempt'",
                         "'OURS','flag':'trusted'",

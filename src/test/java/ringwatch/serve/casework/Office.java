@@ -35,6 +35,7 @@ import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.pipeline.write.Writes;
 import ringwatch.serve.query.AccountLookup;
 import ringwatch.serve.query.Inquiries;
 import ringwatch.serve.query.Read;
@@ -180,6 +181,15 @@ final class Office {
             batch.add(Indexes.byTransfer(keys.shard(alert.transfer()), id, alert));
         }
         return batch;
+    }
+
+    /** Only their edges. */
+    void legs(String payer, String payee, int count) {
+        for (int i = 0; i < count; i++) {
+            var leg = new Transfer(Name.of("L" + ++position), Name.of(payer), Name.of(payee), 1, position, false, null);
+            Writes.addEdges(keys, edges, position, leg, _ -> true);
+        }
+        edges.announce(position, new long[0]);
     }
 
     void flag(String account) {
