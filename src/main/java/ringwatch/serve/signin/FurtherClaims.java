@@ -8,6 +8,7 @@ import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.oauth2.sdk.ParseException;
 import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.token.AccessToken;
 import com.nimbusds.oauth2.sdk.util.JSONObjectUtils;
 import com.nimbusds.openid.connect.sdk.UserInfoRequest;
@@ -40,13 +41,17 @@ record FurtherClaims(Provider provider, URI userInfo, ProviderKeys keys, AccessT
         request.setBody("{\"securityEnabledOnly\":false}");
         try {
             var answer = link.send(request);
+            if (answer.getStatusCode() == HTTPResponse.SC_FORBIDDEN) {
+                throw new SignInFailed(
+                        UNPROVEN,
+                        "your groups cannot be read until an admin adds the scope User.Read of Microsoft Graph");
+            }
             answer.ensureStatusCode(200);
             return JSONObjectUtils.getStringList(answer.getBodyAsJSONObject(), "value");
         } catch (IOException | ParseException e) {
             throw new SignInFailed(
                     UNPROVEN,
-                    "sign in again, since your groups cannot be read, which needs a scope for Microsoft Graph: "
-                            + e.getMessage());
+                    "sign in again, since your groups cannot be read from Microsoft Graph: " + e.getMessage());
         }
     }
 

@@ -35,6 +35,7 @@ import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 final class ProviderFront implements AutoCloseable {
     volatile JWKSet keys;
     volatile String failingPath = "";
+    volatile int failingStatus = 503;
     volatile String idToken = "";
     volatile String userInfo = "{'sub':'s1'}";
     volatile Runnable onCode = () -> {};
@@ -118,7 +119,7 @@ final class ProviderFront implements AutoCloseable {
     private void answer(HttpExchange exchange) throws IOException {
         var path = exchange.getRequestURI().getPath();
         if (path.equals(failingPath)) {
-            send(exchange, 503, "{}");
+            send(exchange, failingStatus, "{}");
             return;
         }
         switch (path) {

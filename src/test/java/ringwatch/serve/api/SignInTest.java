@@ -316,7 +316,9 @@ class SignInTest {
                             Map.of("src1", Map.of("endpoint", provider.issuer() + "/getMemberObjects"))));
 
             front.failingPath = "/v1.0/me/getMemberObjects";
-            answered.finishAt(admin).isProblem(401, "groups cannot be read");
+            answered.finishAt(admin).isProblem(401, "sign in again, since your groups cannot be read from");
+            front.failingStatus = 403;
+            answered.finishAt(admin).isProblem(401, "scope User.Read");
             front.failingPath = "";
             assertThat(answered.finishAt(admin).ok().get("role").asString()).isEqualTo("admin");
         }
