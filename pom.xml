@@ -27,7 +27,7 @@
     <netty.version>4.2.21.Final</netty.version>
     <slf4j.version>2.0.20</slf4j.version>
     <vertx.version>5.2.3</vertx.version>
-    <jvm.flags>--enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges</jvm.flags>
+    <jvm.flags>@src/main/resources/ringwatch/tools/cli/java.args</jvm.flags>
   </properties>
 
   <dependencyManagement>

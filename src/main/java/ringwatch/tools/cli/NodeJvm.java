@@ -1,6 +1,10 @@
 package ringwatch.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,17 +59,19 @@ public final class NodeJvm {
         return command;
     }
 
-    /** The start of a command line that runs {@link Main}. The launcher and the jar's manifest give the same access. */
+    /** The start of a command line that runs {@link Main}. */
     static List<String> java(List<String> flags) {
         var command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                // This optimisation can turn a live object into null: see journal/a-compiler-bug.md.
-                "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:-ReduceAllocationMerges",
-                "-Djava.library.path=" + System.getProperty("java.library.path"),
-                "--enable-native-access=ALL-UNNAMED",
-                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow"));
+                "-Djava.library.path=" + System.getProperty("java.library.path")));
+        try (var file = Objects.requireNonNull(NodeJvm.class.getResourceAsStream("java.args"))) {
+            new String(file.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .forEach(command::add);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         command.addAll(flags);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
         return command;
