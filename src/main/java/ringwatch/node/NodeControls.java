@@ -28,6 +28,7 @@ import ringwatch.serve.archive.Answer;
 import ringwatch.serve.archive.ArchiveDesk;
 import ringwatch.serve.archive.Request;
 import ringwatch.serve.backup.Cursor;
+import ringwatch.serve.backup.PageTurns;
 import ringwatch.serve.backup.Part;
 import ringwatch.serve.backup.Snapshot;
 import ringwatch.serve.query.Inquiries;
@@ -49,6 +50,7 @@ final class NodeControls implements Controls {
     private final Supplier<Map<Integer, Long>> clockOffsets;
     private final ArchiveDesk archiveDesk;
     private final Holds holds;
+    private final PageTurns pageTurns;
     private final Packer packer;
 
     NodeControls(
@@ -62,10 +64,12 @@ final class NodeControls implements Controls {
             OperationReporter operations,
             ArchiveDesk archiveDesk,
             Holds holds,
+            PageTurns pageTurns,
             Packer packer,
             Supplier<Map<Integer, Long>> clockOffsets) {
         this.archiveDesk = archiveDesk;
         this.holds = holds;
+        this.pageTurns = pageTurns;
         this.packer = packer;
         this.proposer = proposer;
         this.operations = operations;
@@ -109,6 +113,10 @@ final class NodeControls implements Controls {
     @Override
     public CompletableFuture<Read<Part>> part(Cursor cursor) {
         holds.renew();
+        return pageTurns.read(() -> read(cursor));
+    }
+
+    private CompletableFuture<Read<Part>> read(Cursor cursor) {
         return inquiries.ofShards((moment, reads, done) -> {
             if (cursor.shard() < 0
                     || cursor.shard() >= config.shards()

@@ -69,13 +69,14 @@ import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.TransferLookup;
 import ringwatch.pipeline.write.Checkpointer;
+import ringwatch.pipeline.write.CopyPace;
 import ringwatch.pipeline.write.GraphWriter;
-import ringwatch.pipeline.write.RebuildPace;
 import ringwatch.pipeline.write.Rebuilder;
 import ringwatch.pipeline.write.ShardPages;
 import ringwatch.serve.Controls;
 import ringwatch.serve.archive.ArchiveDesk;
 import ringwatch.serve.backtest.Backtester;
+import ringwatch.serve.backup.PageTurns;
 import ringwatch.serve.casework.Casework;
 import ringwatch.serve.casework.ExpiryPause;
 import ringwatch.serve.casework.Pulse;
@@ -116,7 +117,11 @@ final class Parts {
     final LegCacheFiles legCacheFiles;
     final ListKeeper listKeeper;
     final GraphWriter writer;
-    final RebuildPace rebuildPace;
+    final CopyPace rebuildPace;
+
+    /** Apart from the rebuilds', so that a backup takes none of their turns. */
+    final CopyPace backupPace;
+
     final Checkpointer checkpointer;
     final Upgrade upgrade;
     final ClusterClock clock;
@@ -292,7 +297,7 @@ final class Parts {
                 new DeclaredLosses(machine.disk(), keepLoop),
                 config.rebuildAfter());
 
-        rebuildPace = new RebuildPace(front.nowNanos());
+        rebuildPace = new CopyPace(front.nowNanos());
         var writeLoops = new Rebuilder.Loops(
                 storage.writeLoop,
                 storage.upkeepLoop,
@@ -371,6 +376,7 @@ final class Parts {
                 config.id().toString(), front, keepLoop, ledger, machine.log(), machine.disk(), inquiries, proposer));
         roomMaker = new RoomMaker(id, ledger, presence, checkpointer.eraser(), proposer);
         operations = new OperationReporter(front, machine.disk(), keepLoop, ledger, keyring, proposer);
+        backupPace = new CopyPace(front.nowNanos());
         controls = new NodeControls(
                 config,
                 keyring,
@@ -382,6 +388,7 @@ final class Parts {
                 operations,
                 archiveDesk,
                 holds,
+                new PageTurns(front, backupPace),
                 parcels.packer(),
                 () -> clock.offsetsMicros(front.nowNanos()));
         readiness = new Readiness(

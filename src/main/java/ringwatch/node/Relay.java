@@ -189,8 +189,9 @@ final class Relay implements Follower.Listener {
             parts.takeover.tick(parts.front.nowNanos());
             parts.checkpointer.tick(ledger);
             var owed = ledger.owed();
-            parts.rebuildPace.tick(
-                    parts.front.nowNanos(), owed.size(), owed.liveTransfers(), !parts.follower.isCatchingUp());
+            for (var pace : List.of(parts.rebuildPace, parts.backupPace)) {
+                pace.tick(parts.front.nowNanos(), owed.size(), owed.liveTransfers(), !parts.follower.isCatchingUp());
+            }
             rush.tick(
                     parts.front.nowNanos(),
                     owed.liveTransfers(),

@@ -28,7 +28,7 @@ public final class Rebuilder {
             Loop fetch,
             Router background,
             LongPredicate awaitsRoom,
-            RebuildPace pace,
+            CopyPace pace,
             Disk disk) {}
 
     private final GraphWriter.Stores stores;

@@ -12,7 +12,7 @@ import ringwatch.store.Table;
 
 /**
  * Copies one shard's past from other nodes: its edges through a position, then its facts. One page is under way at a
- * time, at the {@link RebuildPace}, and it travels while the one before is stored. Facts that came from the log meanwhile are the same, so the union is the whole shard.
+ * time, at the {@link CopyPace}, and it travels while the one before is stored. Facts that came from the log meanwhile are the same, so the union is the whole shard.
  */
 final class ShardFetch {
     private static final long ROOM_RETRY_NANOS = Nanos.millis(100);

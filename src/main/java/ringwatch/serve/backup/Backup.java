@@ -47,7 +47,13 @@ public final class Backup {
     /** It only claims the shelf, and is never read. */
     private static final String ID_FILE = "id";
 
+    /** A page takes two trips and four threads in turn, so fewer leave the command waiting. See journal/backups-in-s3.md. */
+    private static final int USUAL_SHARDS_AT_ONCE = 16;
+
     private static final int FEWEST_SHARDS_AT_ONCE = 4;
+
+    /** Two pages, and a part on its way to S3. */
+    private static final long HEAP_BYTES_PER_SHARD = 48 << 20;
 
     private static final int NOTE_TRIES = 20;
     private static final long NOTE_RETRY_NANOS = Nanos.millis(250);
@@ -217,10 +223,11 @@ public final class Backup {
         return new IOException("The backup is damaged: " + shelf.where() + "/" + how);
     }
 
-    /** Each has one page under way. One for every two nodes spares live traffic, and grows with the cluster. */
+    /** Each has one page under way. It is the nodes' {@link PageTurns} that spare live traffic. */
     private static int shardsAtOnce(Snapshot snapshot) {
-        return Math.max(
-                FEWEST_SHARDS_AT_ONCE, snapshot.ledger().placement().holders().size() / 2);
+        int wanted = Math.max(
+                USUAL_SHARDS_AT_ONCE, snapshot.ledger().placement().holders().size());
+        return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SHARD, FEWEST_SHARDS_AT_ONCE, wanted);
     }
 
     /** All shards, with the groups of nodes that hold them taking turns. By number, one group might have to serve all that are read together. */

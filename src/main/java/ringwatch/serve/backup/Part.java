@@ -18,4 +18,12 @@ public record Part(
         long erasedSince,
         @Nullable Cursor next) {
     public static final Sealed<Part> SEALED = new Sealed<>(Part.class, Manifest.FORMAT);
+
+    int bytes() {
+        return edges != null
+                ? edges.edges().length
+                : facts.stream()
+                        .mapToInt(fact -> fact.key().length + fact.value().length)
+                        .sum();
+    }
 }

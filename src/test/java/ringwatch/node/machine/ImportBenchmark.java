@@ -47,8 +47,8 @@ import ringwatch.pipeline.check.mule.MuleCheck;
 import ringwatch.pipeline.retention.Cutoffs;
 import ringwatch.pipeline.write.Checkpoint;
 import ringwatch.pipeline.write.Checkpointer;
+import ringwatch.pipeline.write.CopyPace;
 import ringwatch.pipeline.write.GraphWriter;
-import ringwatch.pipeline.write.RebuildPace;
 import ringwatch.pipeline.write.Rebuilder;
 import ringwatch.pipeline.write.WriteQueue;
 import ringwatch.store.disk.FactFolder;
@@ -109,7 +109,7 @@ public final class ImportBenchmark implements GraphWriter.Listener {
         facts = FactFolder.open(folder.facts(), 1L << 30);
         var stores =
                 new GraphWriter.Stores(keys, RunEdgeStore.open(disk, keys, first.manifest()), facts, new Cutoffs());
-        var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null, _ -> false, new RebuildPace(0), disk);
+        var loops = new Rebuilder.Loops(write, loop("upkeep"), write, null, _ -> false, new CopyPace(0), disk);
         ledger = new Ledger(first.ledger());
         mules = new MuleCheck(keys, stores.edges(), facts, () -> this, HeapAccount.ofWholeHeap());
         writer = new GraphWriter(NODE, stores, new Copies(), loops, this);

@@ -4,12 +4,12 @@ import java.util.ArrayDeque;
 import ringwatch.base.loop.Nanos;
 
 /**
- * Gives a node's rebuilds what live traffic leaves. Whatever they crowd, be it a line between sites or a source's processor, checks
+ * Gives a node's rebuilds, or the backups through it, what live traffic leaves. Whatever they crowd, be it a line between sites or a source's processor, checks
  * stay owed for longer, and every node sees that in its ledger. So the pace rises while that time is as usual, and halves when it is
  * not. Without live traffic there is no limit. Any thread may call.
  */
-public final class RebuildPace {
-    /** In bytes a second. A copy is missing meanwhile, so a rebuild must end however busy the cluster is. */
+public final class CopyPace {
+    /** In bytes a second. A rebuild or a backup must end however busy the cluster is. */
     static final double LEAST = 4e6;
 
     private static final double MOST = 256e6;
@@ -32,7 +32,7 @@ public final class RebuildPace {
     private static final double SLOWER = 1.15;
     private static final long MARGIN_NANOS = Nanos.millis(3);
 
-    /** After so long without a page, the next rebuild begins slowly again. */
+    /** After so long without a page, the next copy begins slowly again. */
     private static final long IDLE_NANOS = Nanos.seconds(10);
 
     private final ArrayDeque<Double> pastOwedNanos = new ArrayDeque<>();
@@ -45,7 +45,7 @@ public final class RebuildPace {
     private long transfersBefore = -1;
     private double owedNanos;
 
-    public RebuildPace(long nowNanos) {
+    public CopyPace(long nowNanos) {
         askedNanos = nowNanos - IDLE_NANOS;
         paidNanos = nowNanos;
     }
@@ -69,7 +69,7 @@ public final class RebuildPace {
     }
 
     /** Returns whether a page may be asked for now, and if so charges for it. */
-    synchronized boolean takeTurn(long nowNanos) {
+    public synchronized boolean takeTurn(long nowNanos) {
         if (hasTraffic && nowNanos - paidNanos < 0) {
             return false;
         }
@@ -83,7 +83,7 @@ public final class RebuildPace {
         return hasTraffic && bytesPerSecond <= MOST_AT_LEISURE;
     }
 
-    synchronized void onPage(int bytes) {
+    public synchronized void onPage(int bytes) {
         paidNanos += nanosFor(bytes - PAGE_BYTES);
     }
 

@@ -6,10 +6,10 @@ import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.loop.Nanos;
 
-class RebuildPaceTest {
+class CopyPaceTest {
     private static final int PAGE_BYTES = 200_000;
 
-    private final RebuildPace pace = new RebuildPace(0);
+    private final CopyPace pace = new CopyPace(0);
     private long nowNanos;
     private long transfers;
     private double bytesPerSecond;
@@ -23,7 +23,7 @@ class RebuildPaceTest {
 
     @Test
     void itBeginsSlowlyAndSpeedsUpWhileChecksTakeNoLonger() {
-        assertThat(rebuildFor(1, 10, _ -> 40)).isLessThan(1.5 * RebuildPace.LEAST);
+        assertThat(rebuildFor(1, 10, _ -> 40)).isLessThan(1.5 * CopyPace.LEAST);
         rebuildFor(7, 10, _ -> 40);
 
         assertThat(rebuildFor(1, 10, _ -> 40)).isGreaterThan(100e6);
@@ -42,7 +42,7 @@ class RebuildPaceTest {
         rebuildFor(20, 10, _ -> 40);
         rebuildFor(5, 10, _ -> 400);
 
-        assertThat(rebuildFor(10, 10, _ -> 400)).isBetween(0.9 * RebuildPace.LEAST, 1.1 * RebuildPace.LEAST);
+        assertThat(rebuildFor(10, 10, _ -> 400)).isBetween(0.9 * CopyPace.LEAST, 1.1 * CopyPace.LEAST);
     }
 
     /** Asks for a page each millisecond, and returns the bytes that it got in a second. */
