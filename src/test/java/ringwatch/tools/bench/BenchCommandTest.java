@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.config.ClusterFolder;
 import ringwatch.tools.audit.FakeNodes;
 import ringwatch.tools.audit.Ran;
 import ringwatch.tools.generate.Meridian;
@@ -30,6 +31,7 @@ final class BenchCommandTest {
     private final CompletableFuture<Void> allReceived = new CompletableFuture<>();
     private final AtomicInteger toRefuse = new AtomicInteger();
     private String earlierRows = "";
+    private int listedNodes = 5;
     private boolean holdAnswers;
     private boolean failReadsAtTheEnd;
 
@@ -52,8 +54,10 @@ final class BenchCommandTest {
                 .startsWith("rate,second,");
     }
 
+    /** With a second node, a call could move there before its refusal came. */
     @Test
     void aRefusalCountsInTheSecondThatItCameAndItsTransferIsNotInTime() throws IOException {
+        listedNodes = 1;
         toRefuse.set(300);
         var csv = scratch.resolve("seconds.csv");
 
@@ -149,6 +153,8 @@ final class BenchCommandTest {
 
     private Ran bench(Object... options) throws IOException {
         try (var nodes = new FakeNodes(scratch, (request, _) -> answer(request))) {
+            var folder = new ClusterFolder(nodes.dir());
+            folder.setMembers(folder.members().subList(0, listedNodes));
             var line = new ArrayList<Object>(
                     List.of("bench", "--dir", nodes.dir(), "--rate", 500, "--seconds", 2, "--warm-up", 0));
             line.addAll(List.of(options));
