@@ -6,6 +6,7 @@ import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.HttpVersion;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,7 @@ final class Lane extends VerticleBase {
     private final ClientSettings settings;
     private final boolean stays;
     private final HttpVersion version;
+    private final Function<URI, LongSupplier> clocks;
     private final List<Link> links = new ArrayList<>();
     private final NodeWeights shares;
 
@@ -62,13 +66,19 @@ final class Lane extends VerticleBase {
     private int turn;
 
     private Lane(
-            ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
+            ClientSettings settings,
+            NodeWeights shares,
+            LongAdder allRefusals,
+            boolean stays,
+            HttpVersion version,
+            Function<URI, LongSupplier> clocks) {
         this.allRefusals = allRefusals;
         this.shares = shares;
         credit = new double[settings.nodes().size()];
         restsUntilNanos = new long[credit.length];
         Arrays.fill(restsUntilNanos, System.nanoTime());
         this.version = version;
+        this.clocks = clocks;
         this.stays = stays;
         this.settings = settings;
         turn = ThreadLocalRandom.current().nextInt(settings.nodes().size());
@@ -76,9 +86,14 @@ final class Lane extends VerticleBase {
 
     /** Each has its own Vert.x, because a shared one gives some lanes the same thread and leaves others idle. */
     static Lane started(
-            ClientSettings settings, NodeWeights shares, LongAdder allRefusals, boolean stays, HttpVersion version) {
+            ClientSettings settings,
+            NodeWeights shares,
+            LongAdder allRefusals,
+            boolean stays,
+            HttpVersion version,
+            Function<URI, LongSupplier> clocks) {
         var vertx = Connections.newLoop();
-        var lane = new Lane(settings, shares, allRefusals, stays, version);
+        var lane = new Lane(settings, shares, allRefusals, stays, version, clocks);
         vertx.deployVerticle(lane).await();
         return lane;
     }
@@ -102,9 +117,9 @@ final class Lane extends VerticleBase {
                 .with(options)
                 .withConnectHandler(connection -> GatheredWrites.enable(connection.exceptionHandler(_ -> {})))
                 .build();
-        settings.nodes().forEach(url -> links.add(new Link(http, url, settings.token())));
+        settings.nodes().forEach(url -> links.add(new Link(http, url, settings.token(), clocks.apply(url))));
         vertx.setPeriodic(TICK_MILLIS, _ -> {
-            links.forEach(link -> link.tick(System.nanoTime()));
+            links.forEach(Link::tick);
             budget.tick(System.nanoTime());
         });
         return Future.succeededFuture();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,7 @@ final class Link {
     private final URI url;
     private final NodeUrl node;
     private final String token;
+    private final LongSupplier clock;
 
     /** The headers of the tokens in use, in the form that HTTP/2's table compares fastest. */
     private final Map<String, CharSequence> authorizations = new HashMap<>();
@@ -96,13 +98,15 @@ final class Link {
 
     private long heardNanos;
     private long probedNanos;
-    private long shunnedNanos = System.nanoTime() - SLOW_START_NANOS;
+    private long shunnedNanos;
     private double trust = 1;
 
-    Link(HttpClient http, URI url, String token) {
+    Link(HttpClient http, URI url, String token, LongSupplier clock) {
         this.url = url;
         this.node = new NodeUrl(http, url);
         this.token = token;
+        this.clock = clock;
+        shunnedNanos = clock.getAsLong() - SLOW_START_NANOS;
     }
 
     URI url() {
@@ -139,7 +143,7 @@ final class Link {
     private Future<Integer> askReadiness() {
         var asking = readiness;
         if (asking == null || asking.isComplete()) {
-            askedReadinessNanos = System.nanoTime();
+            askedReadinessNanos = clock.getAsLong();
             asking = statusOf("/readyz").onSuccess(status -> {
                 heard();
                 isKnownReady = !isAway(status);
@@ -173,7 +177,8 @@ final class Link {
                 .map(response -> response.exceptionHandler(_ -> {}).statusCode());
     }
 
-    void tick(long nowNanos) {
+    void tick() {
+        long nowNanos = clock.getAsLong();
         while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos > ATTEMPT_LIMIT_NANOS) {
             attempts.getFirst().expire();
         }
@@ -255,7 +260,7 @@ final class Link {
 
     private void heard() {
         everHeard = true;
-        heardNanos = System.nanoTime();
+        heardNanos = clock.getAsLong();
     }
 
     private CharSequence authorization(String ofToken) {
@@ -271,7 +276,7 @@ final class Link {
 
     private final class Attempt {
         private final Listener listener;
-        private final long startNanos = System.nanoTime();
+        private final long startNanos = clock.getAsLong();
         private @Nullable HttpClientRequest request;
         private @Nullable Line sentOn;
 

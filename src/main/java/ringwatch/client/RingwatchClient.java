@@ -13,6 +13,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,9 +58,14 @@ public final class RingwatchClient implements AutoCloseable {
     }
 
     private RingwatchClient(ClientSettings settings, boolean stays, HttpVersion version) {
+        this(settings, stays, version, _ -> System::nanoTime);
+    }
+
+    /** Each node's silence is measured by its clock, in nanoseconds. */
+    RingwatchClient(ClientSettings settings, boolean stays, HttpVersion version, Function<URI, LongSupplier> clocks) {
         this.settings = settings;
         var shares = new NodeWeights(settings.nodes().size(), System.nanoTime());
-        lanes = Stream.generate(() -> Lane.started(settings, shares, allRefusals, stays, version))
+        lanes = Stream.generate(() -> Lane.started(settings, shares, allRefusals, stays, version, clocks))
                 .limit(settings.threads())
                 .toList();
     }

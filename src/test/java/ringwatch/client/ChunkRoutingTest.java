@@ -11,7 +11,7 @@ class ChunkRoutingTest {
     void aNodeThatAsksForARestGetsNoFurtherChunk() {
         try (var lagging = new FakeNode(ChunkRoutingTest::askForARest);
                 var sound = new FakeNode(call -> call.answer(200, "{}"));
-                var client = new RingwatchClient(FakeNode.settings(lagging, sound))) {
+                var client = FakeNode.clientOf(lagging, sound)) {
             load(client);
             assertThat(lagging.seen).hasSize(1);
         }

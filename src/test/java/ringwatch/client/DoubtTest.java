@@ -93,7 +93,7 @@ class DoubtTest {
     void aProxyWithNoNodeIsShunnedThoughItAnswersAtOnce(int status) {
         try (var proxy = new FakeNode(call -> call.answer(status, "<html>No node</html>"));
                 var node = new FakeNode(call -> call.answer(200, "{}"));
-                var client = new RingwatchClient(FakeNode.settings(proxy, node))) {
+                var client = FakeNode.clientOf(proxy, node)) {
             proxy.probeStatus = status;
             for (int i = 0; i < 40; i++) {
                 assertThat(client.submit("{}".getBytes(UTF_8)).join().status()).isEqualTo(200);

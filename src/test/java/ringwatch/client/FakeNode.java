@@ -7,12 +7,17 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +48,7 @@ public final class FakeNode implements AutoCloseable {
     public volatile @Nullable Handler<Seen> position = call -> call.answer(200, "{}");
 
     private final URI url;
+    private final AtomicLong nanos = new AtomicLong(System.nanoTime());
 
     public FakeNode(Handler<Seen> script) {
         var options = new HttpServerOptions();
@@ -75,6 +81,28 @@ public final class FakeNode implements AutoCloseable {
     /** Nothing on the connections that are open now is ever answered. New ones work. */
     public void loseConnections() {
         dead = Set.copyOf(met);
+    }
+
+    void pass(Duration time) {
+        nanos.addAndGet(time.toNanos());
+    }
+
+    void startClock() {
+        vertx.setPeriodic(10, _ -> pass(Duration.ofMillis(10)));
+    }
+
+    /** The clocks of these nodes stand still until a test moves them, so that none seems frozen because a thread was held up. */
+    static Function<URI, LongSupplier> clocks(FakeNode... nodes) {
+        return url -> Stream.of(nodes)
+                .filter(node -> node.url.equals(url))
+                .<LongSupplier>map(node -> node.nanos::get)
+                .findFirst()
+                .orElse(System::nanoTime);
+    }
+
+    /** It goes by their {@link #clocks}. */
+    static RingwatchClient clientOf(FakeNode... nodes) {
+        return new RingwatchClient(settings(nodes), false, HttpVersion.HTTP_2, clocks(nodes));
     }
 
     public static ClientSettings settings(FakeNode... nodes) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -86,7 +88,7 @@ class RingwatchClientTest {
         var answerFirst = new CompletableFuture<Boolean>();
         try (var one = new FakeNode(call -> call.answer(answerFirst.join() ? 200 : 500, "{}"));
                 var other = new FakeNode(call -> call.answer(answerFirst.join() ? 200 : 500, "{}"));
-                var client = new RingwatchClient(FakeNode.settings(one, other))) {
+                var client = FakeNode.clientOf(one, other)) {
             // They are submitted on the client's one thread, so none can leave before the last has come.
             var submitted = client.submit(TRANSFER)
                     .thenApply(_ -> Stream.generate(() -> client.submit(TRANSFER))
@@ -106,7 +108,8 @@ class RingwatchClientTest {
         var statuses = new ConcurrentLinkedQueue<>(List.of(200, 200, 429, 200, 200, 200, 200));
         try (var one = new FakeNode(call -> call.answer(statuses.remove(), "{}"));
                 var other = new FakeNode(call -> call.answer(statuses.remove(), "{}"));
-                var client = RingwatchClient.staying(FakeNode.settings(one, other))) {
+                var client = new RingwatchClient(
+                        FakeNode.settings(one, other), true, HttpVersion.HTTP_2, FakeNode.clocks(one, other))) {
             for (int i = 0; i < 6; i++) {
                 client.submit(TRANSFER).join().orThrow();
             }
@@ -179,11 +182,12 @@ class RingwatchClientTest {
     void leavesAFrozenNodeAloneUntilItIsReadyAgain() {
         try (var sleeper = new FakeNode(call -> call.answer(200, "sleeper"));
                 var other = new FakeNode(call -> call.answer(200, "other"));
-                var client = new RingwatchClient(FakeNode.settings(sleeper, other))) {
+                var client = FakeNode.clientOf(sleeper, other)) {
             assertThat(answerers(client)).contains("sleeper", "other");
 
             sleeper.frozen = true;
-            assertThat(answerers(client)).containsOnly("other");
+            sleeper.startClock();
+            callUntilOneReaches(sleeper, client);
             sleeper.seen.clear();
             assertThat(answerers(client)).containsOnly("other");
             assertThat(sleeper.seen).isEmpty();
@@ -200,15 +204,11 @@ class RingwatchClientTest {
         var self = new CompletableFuture<FakeNode>();
         try (var slow = new FakeNode(call -> {
                     self.join().frozen = true;
-                    var response = call.request().response().setChunked(true);
-                    self.join().vertx.setPeriodic(20, _ -> {
-                        var _ = response.ended()
-                                ? null
-                                : response.bytesWritten() < 75 ? response.write("x") : response.end();
-                    });
+                    call.request().response().setChunked(true);
+                    trickle(self.join(), call.request());
                 });
                 var other = new FakeNode(call -> call.answer(200, "other"));
-                var client = new RingwatchClient(FakeNode.settings(slow, other))) {
+                var client = FakeNode.clientOf(slow, other)) {
             self.complete(slow);
 
             while (slow.seen.isEmpty()) {
@@ -216,6 +216,20 @@ class RingwatchClientTest {
                 assertThat(text).isEqualTo(slow.seen.isEmpty() ? "other" : "x".repeat(75));
             }
         }
+    }
+
+    /** Time passes only once the client has read a part. */
+    private static void trickle(FakeNode node, HttpServerRequest request) {
+        var response = request.response();
+        if (response.bytesWritten() == 75) {
+            var _ = response.end();
+            return;
+        }
+        var _ = response.write("x");
+        var _ = request.connection().ping(Buffer.buffer(new byte[8])).onSuccess(_ -> {
+            node.pass(Duration.ofMillis(20));
+            node.vertx.setTimer(20, _ -> trickle(node, request));
+        });
     }
 
     @Test
@@ -239,29 +253,31 @@ class RingwatchClientTest {
     void sendsNoTransferToANodeUntilItIsReady() {
         try (var starting = new FakeNode(call -> call.answer(200, "starting"));
                 var other = new FakeNode(call -> call.answer(200, "other"));
-                var client = new RingwatchClient(FakeNode.settings(starting, other))) {
+                var client = FakeNode.clientOf(starting, other)) {
             starting.isReady = false;
             assertThat(answerers(client)).containsOnly("other");
             assertThat(starting.seen).isEmpty();
 
             starting.isReady = true;
+            starting.startClock();
             assertThat(Stream.generate(() -> answerers(client)).anyMatch(names -> names.contains("starting")))
                     .isTrue();
         }
     }
 
     @Test
-    void leavesARefusingNodeThatIsNoLongerReadyAndTellsItsRefusalIfThereIsNoOther() throws InterruptedException {
+    void leavesARefusingNodeThatIsNoLongerReadyAndTellsItsRefusalIfThereIsNoOther() {
         try (var behind = new FakeNode(call -> call.answer(429, "behind"));
                 var other = new FakeNode(call -> call.answer(200, "other"));
-                var client = new RingwatchClient(FakeNode.settings(behind, other));
+                var client = FakeNode.clientOf(behind, other);
                 var lonely = new RingwatchClient(FakeNode.settings(behind).withRetryFor(Duration.ZERO))) {
             answerers(client);
             behind.isReady = false;
-            Thread.sleep(600); // Its last word that it was ready stands for half a second.
-            behind.seen.clear();
+            behind.pass(Duration.ofMillis(600)); // Its last word that it was ready stands for half a second.
+            callUntilOneReaches(behind, client);
 
             for (int i = 0; i < 50; i++) {
+                behind.pass(Duration.ofMillis(20));
                 assertThat(answerers(client)).containsOnly("other");
             }
 
@@ -275,7 +291,7 @@ class RingwatchClientTest {
     void movingManyCallsFromASilentNodeSparesAChangeThatMustWaitThere() {
         try (var sleeper = new FakeNode(call -> call.answer(200, "sleeper"));
                 var other = new FakeNode(call -> call.answer(200, "other"));
-                var client = new RingwatchClient(FakeNode.settings(sleeper, other))) {
+                var client = FakeNode.clientOf(sleeper, other)) {
             assertThat(answerers(client)).contains("sleeper", "other");
             sleeper.frozen = true;
             // So many, since the sleeper's share of them depends on how quick its first answers were.
@@ -284,15 +300,20 @@ class RingwatchClientTest {
                     .toList();
             var transfers =
                     Stream.generate(() -> client.submit(TRANSFER)).limit(1000).toList();
+            while (sleeper.seen.stream().noneMatch(RingwatchClientTest::isChange)) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            sleeper.startClock();
             assertThat(transfers).allMatch(reply -> reply.join().text().equals("other"));
 
             sleeper.frozen = false;
             assertThat(Stream.generate(() -> answerers(client)).anyMatch(names -> names.contains("sleeper")))
                     .isTrue();
-            var waiting = sleeper.seen.stream()
-                    .filter(call -> call.request().path().equals("/v1/flags"))
-                    .toList();
-            waiting.forEach(call -> call.answer(200, "sleeper"));
+            var waiting =
+                    sleeper.seen.stream().filter(RingwatchClientTest::isChange).toList();
+            waiting.stream()
+                    .filter(call -> !call.request().response().ended())
+                    .forEach(call -> call.answer(200, "sleeper"));
             assertThat(changes)
                     .map(reply -> reply.join().text())
                     .containsOnly("sleeper", "other")
@@ -309,7 +330,8 @@ class RingwatchClientTest {
             var nodes = List.of(
                     URI.create("http://127.0.0.1:" + deaf.getLocalPort()),
                     settings.nodes().getFirst());
-            try (var client = new RingwatchClient(settings.withNodes(nodes))) {
+            try (var client =
+                    new RingwatchClient(settings.withNodes(nodes), false, HttpVersion.HTTP_2, FakeNode.clocks(other))) {
                 assertThat(List.of(client.post("/v1/flags", "{}"), client.post("/v1/flags", "{}")))
                         .map(reply -> reply.join().text())
                         .containsExactly("other", "other");
@@ -322,7 +344,7 @@ class RingwatchClientTest {
         var dead = new FakeNode(_ -> {});
         dead.close();
         try (var alive = new FakeNode(call -> call.answer(200, "alive"));
-                var client = new RingwatchClient(FakeNode.settings(dead, alive));
+                var client = FakeNode.clientOf(dead, alive);
                 var lonely = new RingwatchClient(FakeNode.settings(dead).withRetryFor(Duration.ofMillis(100)))) {
             assertThat(answerers(client)).containsOnly("alive");
             assertThatThrownBy(lonely.submit(TRANSFER)::join)
@@ -346,6 +368,18 @@ class RingwatchClientTest {
             assertThat(reply.lines()).map(line -> line.path("id").asString()).containsExactly("a", "b", "c", "d");
             assertThat(node.seen.getLast().body().toString()).isEqualTo("b\nd\n");
             assertThat(reply.refusals()).isOne();
+        }
+    }
+
+    private static boolean isChange(FakeNode.Seen call) {
+        return call.request().path().equals("/v1/flags");
+    }
+
+    /** Its share of the calls depends on how quick its first answers were. */
+    private static void callUntilOneReaches(FakeNode failing, RingwatchClient client) {
+        failing.seen.clear();
+        while (failing.seen.isEmpty()) {
+            assertThat(answerers(client)).containsOnly("other");
         }
     }
 
