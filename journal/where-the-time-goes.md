@@ -178,3 +178,8 @@ They cost the checks 35 µs, or **2.3 percent of all.** At 60,000 a second the s
 | A node that has been restarted has no filter of its ids, which only a store that began empty keeps. So its writer asks RocksDB about each new id | That was 31% of the writer, and 3% before a restart. Writers took 110 µs, where they had taken about 60. Storing or rebuilding that filter is the largest plain gain that we know of |
 | Releases still grow with timeouts | The `query` loops took 0.6 of a core in all in the quietest minutes, and 2.2 to 2.7 in the worst |
 | A load waits for its slowest machine | 289 of 1,290 s here, and 120 of 981 in the first run |
+
+## The fourth question
+
+Is this build faster or slower than 0.3.0 on many machines? Their figures come from different hosts, and one machine has neither the tunnels nor 33 nodes' worth of packets. And what reasons do the nodes give for their refusals after a stall, and when a machine is lost?
+We take 33 + 6 machines for about half an hour. Each holds a node of two clusters at scale 0.2, one of each release, and one cluster is frozen while the other is measured. So both have warm code, their own format and their own default rules.

@@ -83,6 +83,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A trace missed that a payment dated ahead was forgotten](casework/a-trace-missed-a-payment-dated-ahead.md)
 - [A trace that ended at an exempt account called itself complete](casework/a-trace-was-complete-at-an-exempt-account.md)
 - [A transfer outlived the case that cited it, and was paid as clean](casework/a-transfer-outlived-the-case-that-cited-it.md)
+- [A timeout that was found twice stopped a node's later releases](casework/a-timeout-found-twice-stopped-releases.md)
 - [A rejection that waited for its second name stopped no release](casework/a-waiting-rejection-stopped-no-release.md)
 - [An action could cross an imported flag, and a closing a colleague's release](casework/actions-crossed-imports-and-resolutions.md)
 - [An account's page lost the rings that passed through it](casework/an-accounts-page-lost-its-rings.md)

@@ -103,6 +103,36 @@ class LateReleasesTest {
         assertThat(deedsOn(objected)).containsExactly("release by late_check");
     }
 
+    /** Its node first finds it as new, and then again among the old ones that it had not got through. */
+    @Test
+    void oneThatIsFoundTwiceIsReleasedOnceItsObjectionHasEnded() {
+        staff.save(null, OFF);
+        for (int i = 0; i < 12; i++) {
+            timeOut(ofMillis(300), harmless("old" + i + "-", 100));
+            cluster.runFor(ofMillis(500));
+        }
+        cluster.runFor(ofSeconds(31));
+        var objected = IntStream.range(0, 40)
+                .mapToObj(i -> transfer("objected" + i, "A" + i, "SUSPECT", 10))
+                .toList();
+        timeOut(ofMillis(300), objected);
+        var away = cluster.hosts.get(3);
+        var thaw = cluster.faults.freeze(away);
+        cluster.runFor(ofSeconds(2));
+        staff.save(null, mule("SUSPECT", false), ON);
+        thaw.run();
+        cluster.runFor(ofSeconds(1));
+        cluster.save(harmless("later", 1));
+        cluster.runFor(ofSeconds(35));
+        cluster.faults.freeze(away);
+        cluster.runFor(ofSeconds(8));
+
+        staff.save(null, mule("SUSPECT", true));
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(objected).allMatch(each -> deedsOn(each).equals(List.of("release by late_check")));
+    }
+
     @Test
     void expiryWaitsForTheChecksAndRejectsOnlyWhatTheyStop() {
         staff.save(null, mule("MULE", false), ExpiryTest.expiry(ofMillis(100), Action.Verb.REJECT));

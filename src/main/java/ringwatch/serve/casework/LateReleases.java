@@ -2,8 +2,8 @@ package ringwatch.serve.casework;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -222,13 +222,14 @@ public final class LateReleases {
             return release(from, pace.isCalm() ? SLOW_BATCH : pace.next(), pace::charge);
         }
 
-        /** Takes the first whose checks have ended. */
+        /** Takes the first whose checks have ended. A shard that was taken over twice may have given one of them twice. */
         private @Nullable CompletionStage<Boolean> release(Queue<Timeout> from, int most, IntConsumer onBegun) {
-            var batch = new ArrayList<Timeout>();
-            for (int left = from.size(); left > 0 && batch.size() < most; left--) {
+            var taken = new LinkedHashSet<Timeout>();
+            for (int left = from.size(); left > 0 && taken.size() < most; left--) {
                 var next = from.remove();
-                (owed.contains(next.position()) ? from : batch).add(next);
+                (owed.contains(next.position()) ? from : taken).add(next);
             }
+            var batch = List.copyOf(taken);
             if (batch.isEmpty()) {
                 return null;
             }
