@@ -1,22 +1,44 @@
 package ringwatch.serve.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** Files that were joined may each have a byte order mark, and the parser takes only the first. This makes spaces of the others. */
 final class JoinedFiles extends InputStream {
-    private static final byte[] MARKED_START = "\ufeff<?xml".getBytes(UTF_8);
-    private static final int MARK_BYTES = 3;
+    private static final int LOOK_AHEAD_BYTES = 8;
+
+    /** A mark before a tag, in one encoding. Before an end tag or a CDATA section it is part of a value. */
+    private record Spelling(byte[] markedTag, byte[] spaces, byte[] slash, byte[] bang) {
+        static Spelling in(Charset charset) {
+            var spaces = " ".repeat("\ufeff".getBytes(charset).length / " ".getBytes(charset).length);
+            return new Spelling(
+                    "\ufeff<".getBytes(charset), spaces.getBytes(charset), "/".getBytes(charset), "!".getBytes(charset));
+        }
+
+        boolean beginsFileAt(byte[] bytes, int at) {
+            int next = at + markedTag.length;
+            return bytes[at] == markedTag[0]
+                    && next + slash.length <= bytes.length
+                    && has(bytes, at, markedTag)
+                    && !has(bytes, next, slash)
+                    && !has(bytes, next, bang);
+        }
+    }
 
     private final PushbackInputStream in;
-    private boolean hasBegun;
+    private Spelling spelling = Spelling.in(UTF_8);
+    private long offsetInFile;
 
     JoinedFiles(InputStream in) {
-        this.in = new PushbackInputStream(in, MARKED_START.length);
+        this.in = new PushbackInputStream(in, LOOK_AHEAD_BYTES);
     }
 
     @Override
@@ -28,17 +50,30 @@ final class JoinedFiles extends InputStream {
     /** It reads a little further than asked, to see a mark that lies across the end. */
     @Override
     public int read(byte[] into, int offset, int length) throws IOException {
-        var bytes = in.readNBytes(length + MARKED_START.length);
-        for (int i = hasBegun ? 0 : 1; i + MARKED_START.length <= bytes.length; i++) {
-            if (bytes[i] == MARKED_START[0]
-                    && Arrays.equals(bytes, i, i + MARKED_START.length, MARKED_START, 0, MARKED_START.length)) {
-                Arrays.fill(bytes, i, i + MARK_BYTES, (byte) ' ');
+        var bytes = in.readNBytes(length + LOOK_AHEAD_BYTES);
+        if (offsetInFile == 0) {
+            spelling = Spelling.in(charsetOf(bytes));
+        }
+        for (int i = offsetInFile == 0 ? 1 : 0; i < bytes.length; i++) {
+            if (spelling.beginsFileAt(bytes, i) && (offsetInFile + i) % spelling.slash.length == 0) {
+                System.arraycopy(spelling.spaces, 0, bytes, i, spelling.spaces.length);
             }
         }
         int given = Math.min(length, bytes.length);
         System.arraycopy(bytes, 0, into, offset, given);
         in.unread(bytes, given, bytes.length - given);
-        hasBegun |= given > 0;
+        offsetInFile += given;
         return bytes.length == 0 ? -1 : given;
+    }
+
+    private static Charset charsetOf(byte[] start) {
+        return Stream.of(UTF_16BE, UTF_16LE)
+                .filter(wide -> has(start, 0, "\ufeff".getBytes(wide)) || has(start, 0, "<".getBytes(wide)))
+                .findFirst()
+                .orElse(UTF_8);
+    }
+
+    private static boolean has(byte[] bytes, int at, byte[] part) {
+        return at + part.length <= bytes.length && Arrays.equals(bytes, at, at + part.length, part, 0, part.length);
     }
 }

@@ -68,7 +68,8 @@ final class XmlEvents extends StreamReaderDelegate {
 
     /** The parser reads all documents in the first one's, whatever they declare. */
     private void requireEncoding(String ofFirst) {
-        var declared = Objects.requireNonNullElse(getCharacterEncodingScheme(), "UTF-8");
+        var implied = family(ofFirst).equals("UTF16") ? ofFirst : "UTF-8";
+        var declared = Objects.requireNonNullElse(getCharacterEncodingScheme(), implied);
         if (!family(declared).equals(family(ofFirst))) {
             throw new BadInput("XML: encoding", declared, ofFirst + ", as the first document has");
         }

@@ -11,7 +11,9 @@ import static ringwatch.serve.iso.Pacs008ReaderTest.transactions;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -111,6 +113,26 @@ class ClearingFilesTest {
             assertThat(read(start + FIRST + gap + start + second + gap))
                     .isEqualTo(read("<File>" + FIRST + second + "</File>"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-8"})
+    void soMayFilesThatEachBeginWithAByteOrderMark(String encoding) {
+        var second = document("M2\ufeff", transaction("", "3"));
+        var declaration = "<?xml version='1.0' encoding='" + encoding.replaceAll("[LB]E", "") + "'?>";
+
+        for (var start : List.of("\ufeff", "\ufeff" + declaration)) {
+            for (var gap : List.of("", "\r\n", " ".repeat(9_000))) {
+                var joined = (start + FIRST + gap + start + second + gap).getBytes(Charset.forName(encoding));
+                assertThat(idsIn(joined)).containsExactly("M1:1", "M1:2", "M2\ufeff:1");
+            }
+        }
+    }
+
+    private static List<String> idsIn(byte[] file) {
+        var ids = new ArrayList<String>();
+        Pacs008Reader.read(new ByteArrayInputStream(file), Messages.PARSER, item -> ids.add(item.get("id")));
+        return ids;
     }
 
     @Test
