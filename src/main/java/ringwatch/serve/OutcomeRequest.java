@@ -302,7 +302,7 @@ public final class OutcomeRequest {
             var traces = new HashMap<Integer, CompletableFuture<Read<List<Alert.Arrival>>>>();
             while (!untraced.isEmpty() && traces.size() < TRACES_AT_ONCE) {
                 var next = untraced.pollFirstEntry();
-                traces.put(next.getKey(), service.casework().arrivalsOf(next.getValue()));
+                traces.put(next.getKey(), service.casework().byBank().arrivalsOf(next.getValue()));
             }
             return CompletableFuture.allOf(traces.values().toArray(CompletableFuture[]::new))
                     .thenComposeAsync(

@@ -4,6 +4,9 @@ import { plainly } from "./words.js";
 
 const PATIENCE_MILLIS = 20_000;
 
+/** A node gives a long read up after four minutes. */
+const LONG_PATIENCE_MILLIS = 260_000;
+
 /** A failure whose message is in an analyst's words. Its status is 0 unless a node gave one. */
 export class Problem extends Error {
   /**
@@ -25,9 +28,10 @@ export class Problem extends Error {
  * @param {string} [how.method]
  * @param {string} [how.bearer] in place of the tab's token
  * @param {number} [how.patienceMillis]
+ * @param {AbortSignal} [how.signal] hangs up
  * @param {Record<string, string>} [how.fields] what the page calls the body's fields
  */
-export async function call(path, body, { method, bearer, patienceMillis = PATIENCE_MILLIS, fields } = {}) {
+export async function call(path, body, { method, bearer, patienceMillis = PATIENCE_MILLIS, signal, fields } = {}) {
   const response = await fetch(`v1/${path}`, {
     method: method ?? (body ? "POST" : "GET"),
     headers: {
@@ -38,7 +42,7 @@ export async function call(path, body, { method, bearer, patienceMillis = PATIEN
     cache: "no-store",
     // A sign-out must not be called off by going on to the provider's page.
     keepalive: method === "DELETE",
-    signal: AbortSignal.timeout(patienceMillis),
+    signal: AbortSignal.any([AbortSignal.timeout(patienceMillis), ...(signal ? [signal] : [])]),
   }).catch(() => undefined);
   if (response?.ok) return response;
   const problem = await response?.json().catch(() => undefined);
@@ -61,6 +65,18 @@ function silence(body) {
  * @returns {Promise<T>}
  */
 export const json = async (path, body) => (await call(path, body)).json().catch(() => Promise.reject(silence(body)));
+
+/**
+ * For a read that the node goes on with until its caller hangs up.
+ * @template T
+ * @param {string} path
+ * @param {AbortSignal} signal
+ * @returns {Promise<T>}
+ */
+export const longJson = async (path, signal) =>
+  (await call(path, undefined, { patienceMillis: LONG_PATIENCE_MILLIS, signal }))
+    .json()
+    .catch(() => Promise.reject(silence()));
 
 /** @param {unknown} error */
 export function messageOf(error) {

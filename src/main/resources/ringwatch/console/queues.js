@@ -1,6 +1,6 @@
 // The queues of cases, of timeouts, and of all that waits.
 import { act, explain, resolveButtons } from "./act.js";
-import { json, Problem } from "./api.js";
+import { json, longJson, Problem } from "./api.js";
 import { releaseCleanButton } from "./bulk.js";
 import { bankField, bound, button, card, el, heading, hrefWith, table, tabs, toast } from "./dom.js";
 import { REASONS } from "./reasons.js";
@@ -154,7 +154,7 @@ export async function timeoutsPage(visit) {
 
 /** @param {Visit} visit */
 export async function waitingPage(visit) {
-  const { items, next } = await readWaiting(visit.query);
+  const { items, next } = await readWaiting(visit);
   const rows = table(
     items,
     {
@@ -182,15 +182,15 @@ export async function waitingPage(visit) {
 
 /**
  * A full page, or all that is left. Only an empty answer tells that nothing follows.
- * @param {URLSearchParams} start
+ * @param {Visit} visit
  */
-async function readWaiting(start) {
-  const query = new URLSearchParams(start);
+async function readWaiting(visit) {
+  const query = new URLSearchParams(visit.query);
   /** @type {Transfer[]} */
   const items = [];
   for (;;) {
     /** @type {Page<Transfer>} */
-    const page = await json(`waiting?${query}&limit=${ROWS - items.length}`);
+    const page = await longJson(`waiting?${query}&limit=${ROWS - items.length}`, visit.signal);
     items.push(...page.items);
     if (!page.items.length || items.length >= ROWS) return { items, next: page.next };
     query.set("after", page.next);

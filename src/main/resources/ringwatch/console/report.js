@@ -1,10 +1,13 @@
 // How the checks are doing, and how much money waits.
-import { json, messageOf } from "./api.js";
+import { json, longJson, messageOf } from "./api.js";
 import { bankField, card, el, heading, hrefWith, table, tile } from "./dom.js";
 import { age, chip, count, counting, money, time } from "./show.js";
 
 /** @typedef {Record<"confirmed" | "false_alarm" | "open", number> & Record<"held" | "released" | "rejected" | "waiting", string>} Line */
 /** @typedef {{ from: string, to: string, total: Line, by_reason: (Line & { reason: string })[], by_bank: (Line & { bank: string | null })[] }} Report */
+
+/** A report that takes longer says so meanwhile. */
+const QUICK_MILLIS = 1000;
 
 const WAITING_PAUSE_MILLIS = 10_000;
 
@@ -13,7 +16,6 @@ const REST_FACTOR = 50;
 
 /** @param {Visit} visit */
 export async function reportPage(visit) {
-  const { currency } = visit.me;
   /**
    * @param {string} name
    * @param {string} words
@@ -30,11 +32,31 @@ export async function reportPage(visit) {
     if (location.hash === hash) visit.reload();
     else location.hash = hash;
   };
-  /** @type {Report | string} */
-  const report = await json(`report?${visit.query}`).catch((failure) =>
-    failure.status === 400 ? messageOf(failure) : Promise.reject(failure),
+  /** @type {Promise<Child[]>} */
+  const page = longJson(`report?${visit.query}`, visit.signal).then(
+    (report) => figures(report, visit, form),
+    (failure) =>
+      failure.status === 400
+        ? [heading("Report", "", form), el("p", "notice", messageOf(failure))]
+        : Promise.reject(failure),
   );
-  if (typeof report === "string") return [heading("Report", "", form), el("p", "notice", report)];
+  const quick = await Promise.race([page, new Promise((resume) => setTimeout(resume, QUICK_MILLIS))]);
+  if (quick) return page;
+  const meanwhile = card("", el("div", "empty", "Counting. A busy day can take a minute."));
+  page.then(
+    (children) => meanwhile.parentElement?.replaceChildren(...el("div", {}, ...children).childNodes),
+    (failure) => meanwhile.replaceWith(el("p", "error", messageOf(failure))),
+  );
+  return [heading("Report", "", form), meanwhile];
+}
+
+/**
+ * @param {Report} report
+ * @param {Visit} visit
+ * @param {HTMLFormElement} form
+ */
+function figures(report, visit, form) {
+  const { currency } = visit.me;
   const { total } = report;
   /** @type {Record<string, (line: Line) => Child>} */
   const columns = {

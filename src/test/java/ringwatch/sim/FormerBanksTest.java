@@ -41,6 +41,6 @@ class FormerBanksTest {
         boolean[] isAnswered = {false};
         host.call(service -> service.intake().save(host.amendment(List.of(events))), _ -> isAnswered[0] = true);
         cluster.runUntil("it is answered", () -> isAnswered[0]);
-        return cluster.ask(service -> service.casework().banks());
+        return cluster.ask(service -> service.casework().lookups().banks());
     }
 }

@@ -171,7 +171,8 @@ class ResendsTest {
         cluster.hosts.forEach(host -> host.drive.facts.write(
                 List.of(Aliases.factOf(new Keys(host.config.keySeed(), host.config.shards()), saved, doubt))));
 
-        List<Name> inUse = new Staff(cluster).read(node -> node.casework().aliasesInUse(List.of(doubt)));
+        List<Name> inUse =
+                new Staff(cluster).read(node -> node.casework().lookups().aliasesInUse(List.of(doubt)));
 
         assertThat(inUse).isEmpty();
     }

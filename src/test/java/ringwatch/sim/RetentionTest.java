@@ -70,7 +70,7 @@ class RetentionTest {
 
         var payer = new Surroundings.Thing(
                 Surroundings.Kind.ACCOUNT, ring.closingLeg().payer());
-        var around = cluster.ask(node -> node.casework().around(payer, null));
+        var around = cluster.ask(node -> node.casework().lookups().around(payer, null));
 
         assertThat(around.groups())
                 .flatMap(Surroundings.Group::listed)
@@ -113,7 +113,7 @@ class RetentionTest {
         cluster.runUntil("the payment is forgotten", () -> cluster.witness.cutoff.records() >= position);
         cluster.runFor(ofMillis(300));
 
-        assertThat(cluster.ask(node -> node.casework().alertsOfBank("south", 0, 10))
+        assertThat(cluster.ask(node -> node.casework().byBank().alerts("south", 0, 10))
                         .items())
                 .singleElement()
                 .returns(Reason.REPORT, BankAlerts.Item::kind)

@@ -164,14 +164,6 @@ public record Placement(
                 .count();
     }
 
-    /**
-     * 0, 1 or 2 if the node is the shard's first, second or third copy, more if it is being built, and -1 if it is none. In a
-     * whole group of three it is the same for all of a node's shards. By it the copies can take turns at heavy work.
-     */
-    public int rankOf(int node, int shard) {
-        return copies.get(shard).indexOf(node);
-    }
-
     /** A mirror has those of its original, until it is told to leave. */
     public BitSet shardsOf(int node) {
         int holder = retired.contains(node) ? node : mirrors().originalOf(node);

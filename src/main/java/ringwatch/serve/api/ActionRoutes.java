@@ -228,7 +228,7 @@ final class ActionRoutes {
         var readings =
                 Stream.concat(Stream.of(thing), Readings.asIdentifier(given)).toList();
         // In this order, an action that takes the account's last flag away in between shows in the history.
-        return call.read(service.casework().existing(readings), existing -> existing)
+        return call.read(service.casework().lookups().existing(readings), existing -> existing)
                 .thenCompose(existing -> call.read(service.casework().accountStanding(account), found -> {
                     if (existing.contains(thing)) {
                         return found;

@@ -49,7 +49,7 @@ final class AlertRoutes {
                 call,
                 Name.of(Names.anyAccount("id", id)),
                 stored -> call.read(
-                        service.casework().alertsOfAccount(stored),
+                        service.casework().lookups().alertsOfAccount(stored),
                         () -> CaseRoutes.missing("account", id),
                         page -> Reply.ok(json -> {
                             CaseRoutes.listing(new Listing<>(page.exhibits(), page.complete()), views::exhibit)

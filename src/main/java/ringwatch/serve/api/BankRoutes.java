@@ -37,7 +37,8 @@ final class BankRoutes {
                 Access.ANY_TOKEN,
                 call -> alerts.<BankAlerts.Item>of(
                                 (after, limit) -> service.casework()
-                                        .alertsOfBank(call.caller().name(), after, limit),
+                                        .byBank()
+                                        .alerts(call.caller().name(), after, limit),
                                 this::view)
                         .handle(call));
     }
@@ -51,7 +52,9 @@ final class BankRoutes {
                 call,
                 Paging.cursor(call),
                 limit,
-                (after, most) -> service.casework().waiting(bank, Math.max(0, after), most),
+                (after, most) -> service.casework()
+                        .byBank()
+                        .waiting(bank, Math.max(0, after), most, call.isAwaitedWithin(Call.LONGEST_READ_NANOS)),
                 page -> {
                     var mayResolve = BanksResolve.in(service.rules());
                     return page.reply(stored -> json -> {

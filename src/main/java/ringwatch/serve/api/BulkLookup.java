@@ -61,13 +61,14 @@ final class BulkLookup {
     private CompletionStage<Void> readLarge(Name alias) {
         return room < Aliases.MAX_IDS
                 ? completedFuture(null)
-                : call.read(casework.idsOfBulk(alias, room + 1), ids -> ids).thenCompose(ids -> {
-                    if (ids.size() > room) {
-                        return completedFuture(null);
-                    }
-                    keep(alias, ids);
-                    return inParts(ids, (_, _) -> {});
-                });
+                : call.read(casework.lookups().idsOfBulk(alias, room + 1), ids -> ids)
+                        .thenCompose(ids -> {
+                            if (ids.size() > room) {
+                                return completedFuture(null);
+                            }
+                            keep(alias, ids);
+                            return inParts(ids, (_, _) -> {});
+                        });
     }
 
     private void keep(Name alias, List<Name> ids) {

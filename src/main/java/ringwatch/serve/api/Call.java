@@ -8,11 +8,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.ingest.Author;
@@ -35,6 +37,14 @@ record Call(
         Executor executor,
         Workers.Share workers,
         RequestSender sender) {
+    /** Less than a connection may stay silent. */
+    static final long LONGEST_READ_NANOS = Nanos.seconds(240);
+
+    /** For a read that is a series of queries. */
+    BooleanSupplier isAwaitedWithin(long nanos) {
+        return () -> sender.isWaiting() && System.nanoTime() - arrivedNanos < nanos;
+    }
+
     Grant caller() {
         return Objects.requireNonNull(token, "A route for anyone has no caller");
     }

@@ -51,6 +51,7 @@ record FlaggedContacts(Service service, Call call) {
                 ? CompletableFuture.completedFuture(doubts)
                 : call.read(
                         service.casework()
+                                .lookups()
                                 .inUse(doubts.stream().map(thing).distinct().toList()),
                         existing -> doubts.stream()
                                 .filter(doubt -> existing.contains(thing.apply(doubt)) == ifItExists)

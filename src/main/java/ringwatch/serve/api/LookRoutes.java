@@ -50,19 +50,19 @@ final class LookRoutes {
 
     private CompletionStage<Listing<Thing>> ofKnownNames(Call call, List<String> forms) {
         return call.read(
-                        service.casework().banks(),
+                        service.casework().lookups().banks(),
                         banks -> forms.stream()
                                 .flatMap(form -> Readings.all(form, banks))
                                 .distinct()
                                 .toList())
                 .thenCompose(candidates -> asStored(call, candidates))
-                .thenCompose(candidates ->
-                        call.read(service.casework().existing(candidates), found -> new Listing<>(found, true)));
+                .thenCompose(candidates -> call.read(
+                        service.casework().lookups().existing(candidates), found -> new Listing<>(found, true)));
     }
 
     private CompletionStage<Listing<Thing>> strays(Call call, String text) {
         return call.read(
-                service.casework().strayIds(text),
+                service.casework().lookups().strayIds(text),
                 ids -> new Listing<>(
                         ids.items().stream()
                                 .map(id -> new Thing(Kind.TRANSFER, id))
@@ -110,7 +110,7 @@ final class LookRoutes {
                 : CompletableFuture.completedFuture(
                         json -> Json.objects(json, "actions", List.of(), CaseViews::action));
         return standing.thenCompose(said -> call.read(
-                service.casework().around(centre, via == null ? null : Name.of(via)),
+                service.casework().lookups().around(centre, via == null ? null : Name.of(via)),
                 () -> CaseRoutes.missing(Choices.label(centre.kind()), id),
                 around -> Reply.ok(json -> {
                     thing(around.centre()).write(json);

@@ -48,7 +48,7 @@ final class NamedBanks {
 
     /** Asks the cluster. Any flood of these runs one query at a time. */
     CompletableFuture<Read<List<String>>> lookUp() {
-        return queries.ask(() -> service.casework().banks()).thenApply(read -> {
+        return queries.ask(() -> service.casework().lookups().banks()).thenApply(read -> {
             if (read instanceof Read.Found<List<String>>(var banks)) {
                 known.addAll(banks);
             }

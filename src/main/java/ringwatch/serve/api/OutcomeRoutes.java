@@ -120,7 +120,7 @@ final class OutcomeRoutes {
             return CompletableFuture.completedFuture(List.of(call.idPrefix()));
         }
         return call.read(
-                service.casework().banks(),
+                service.casework().lookups().banks(),
                 banks -> Stream.concat(Stream.of(""), banks.stream().map(bank -> bank + ":"))
                         .toList());
     }
@@ -128,6 +128,7 @@ final class OutcomeRoutes {
     private CompletionStage<IdSpaces> idSpaces(Call call, List<String> prefixes) {
         return call.read(
                 service.casework()
+                        .lookups()
                         .aliasesInUse(
                                 prefixes.stream().map(Aliases::ofUnknownTxId).toList()),
                 inUse -> new IdSpaces(

@@ -35,6 +35,7 @@ record OwnAccounts(Service service, Call call) {
                 // It asks even if there is none, or the time of its answer would tell.
                 .thenCompose(found -> call.read(
                         service.casework()
+                                .byBank()
                                 .banksOf(List.of(
                                         found.map(file -> file.transfer().payee())
                                                 .orElse(sought.ids().getFirst()))),
@@ -58,7 +59,7 @@ record OwnAccounts(Service service, Call call) {
                         "subject: a bank can only flag as a mule an account whose row names it, that is not exempt and has under %,d transfers. Ask the hub's staff for any other",
                         BankFlags.LARGE_TRANSFERS));
         var mules = rows.values().stream().flatMap(row -> muleIn(row).stream()).toList();
-        return call.read(service.casework().flagsOpenTo(bank(), mules), flags -> {
+        return call.read(service.casework().byBank().flagsOpenTo(bank(), mules), flags -> {
             rows.refuse(rows.values().stream()
                     .filter(row -> muleIn(row).filter(flags.allowed()::contains).isEmpty())
                     .collect(Collectors.toMap(row -> row, _ -> none, (first, _) -> first)));

@@ -25,8 +25,6 @@ import tools.jackson.core.JsonGenerator;
 
 /** How the checks are doing, by reason and by paying bank, and how much money waits. */
 final class ReportRoutes {
-    private static final long REPORT_PATIENCE_NANOS = Nanos.seconds(15);
-
     /** Every open overview asks for the total. */
     private static final long TOTAL_PATIENCE_NANOS = Nanos.millis(500);
 
@@ -52,10 +50,14 @@ final class ReportRoutes {
         var all = new Sums();
         var times = new LongSummaryStatistics();
         var counted = service.casework()
-                .count(new Census.Scope(call.bank(), 0, Long.MAX_VALUE, true), TOTAL_PATIENCE_NANOS, item -> {
-                    all.add(item);
-                    times.accept(item.atMicros());
-                });
+                .byBank()
+                .count(
+                        new Census.Scope(call.bank(), 0, Long.MAX_VALUE, true),
+                        call.isAwaitedWithin(TOTAL_PATIENCE_NANOS),
+                        item -> {
+                            all.add(item);
+                            times.accept(item.atMicros());
+                        });
         return call.read(
                 counted,
                 isComplete -> Reply.ok(json -> {
@@ -79,16 +81,19 @@ final class ReportRoutes {
         var all = new Sums();
         var byReason = new TreeMap<Reason, Sums>();
         var byBank = new TreeMap<String, Sums>();
-        return call.read(service.casework().banks(), Set::copyOf)
+        return call.read(service.casework().lookups().banks(), Set::copyOf)
                 .thenCompose(banks -> call.read(
-                        service.casework().count(scope, REPORT_PATIENCE_NANOS, item -> {
-                            all.add(item);
-                            item.reasons()
-                                    .forEach(reason -> byReason.computeIfAbsent(reason, _ -> new Sums())
-                                            .add(item));
-                            byBank.computeIfAbsent(banks.contains(item.bank()) ? item.bank() : "", _ -> new Sums())
-                                    .add(item);
-                        }),
+                        service.casework()
+                                .byBank()
+                                .count(scope, call.isAwaitedWithin(Call.LONGEST_READ_NANOS), item -> {
+                                    all.add(item);
+                                    item.reasons()
+                                            .forEach(reason -> byReason.computeIfAbsent(reason, _ -> new Sums())
+                                                    .add(item));
+                                    byBank.computeIfAbsent(
+                                                    banks.contains(item.bank()) ? item.bank() : "", _ -> new Sums())
+                                            .add(item);
+                                }),
                         isComplete -> {
                             if (!isComplete) {
                                 throw new Problem(

@@ -254,15 +254,25 @@ final class Archive {
 
     /** That is enough to tell whether it waits. */
     TransferFile withoutAlerts(int shard, long position) {
+        return withRow(shard, withoutRow(shard, position), facts.get(shard, Table.ROWS, FactKey.of(position)));
+    }
+
+    /** That is enough to tell that its wait has ended. */
+    TransferFile withoutRow(int shard, long position) {
         var payment = Transfers.at(facts, shard, position);
-        var number = facts.get(shard, Table.ROWS, FactKey.of(position));
-        var row = number == null ? null : facts.get(shard, Table.ROW_FEED, number);
         return new TransferFile(
-                new StoredTransfer(position, payment, row == null ? null : RowSink.rowIn(row)),
+                new StoredTransfer(position, payment, null),
                 List.of(),
                 List.of(),
                 historyOfTransfer(payment.transfer().id(), position),
                 new OutcomeHistory(OutcomeSink.of(facts, shard, position, LAST_POSITION)));
+    }
+
+    TransferFile withRow(int shard, TransferFile bare, byte @Nullable [] rowNumber) {
+        var row = rowNumber == null ? null : facts.get(shard, Table.ROW_FEED, rowNumber);
+        return row == null
+                ? bare
+                : bare.with(new StoredTransfer(bare.position(), bare.stored().payment(), RowSink.rowIn(row)));
     }
 
     TransferFile withAlerts(int shard, TransferFile bare) {

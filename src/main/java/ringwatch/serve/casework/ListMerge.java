@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -82,6 +83,7 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
     private final Consumer<Gathered<T>> done;
     private final Map<Object, T> found = new HashMap<>();
     private int questionsLeft = MAX_FURTHER_QUESTIONS;
+    private BooleanSupplier timeIsUp = () -> false;
 
     ListMerge(Reads reads, int limit, Consumer<Gathered<T>> done) {
         this(reads, limit, (items, then) -> then.accept(items), done);
@@ -98,6 +100,12 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
         return IntStream.range(0, keys.shards())
                 .mapToObj(shard -> new Source<>(shard, question))
                 .toList();
+    }
+
+    /** It then gives up sooner, but not before its first round. */
+    ListMerge<T, P> until(BooleanSupplier end) {
+        timeIsUp = end;
+        return this;
     }
 
     void gather(List<Source<P>> sources, Rank from) {
@@ -140,7 +148,7 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
                 .sorted(Comparator.comparing(Cursor::from))
                 .toList();
         questionsLeft -= behind.size();
-        if (behind.isEmpty() || questionsLeft < 0) {
+        if (behind.isEmpty() || questionsLeft < 0 || timeIsUp.getAsBoolean()) {
             done.accept(new Gathered<>(page, behind.isEmpty() ? null : behind.getFirst().from));
         } else {
             ask(behind);

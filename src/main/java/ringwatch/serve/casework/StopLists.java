@@ -119,8 +119,11 @@ final class StopLists {
                     return number <= wanted.through;
                 }
                 boolean looked = scan.step(Rank.of(number), () -> {
-                    var file = ifKept(shard, wanted.source == Source.ALERTED ? number : FactKey.number(value))
-                            .filter(counts);
+                    var file = wanted.source == Source.ALERTED
+                            ? ifKept(number)
+                                    .map(at -> archive.withoutAlerts(shard, at))
+                                    .filter(counts)
+                            : ifKept(FactKey.number(value)).flatMap(at -> ofRow(shard, at, number, counts));
                     runs.add(after[0], file.isEmpty() ? number : number - 1);
                     return file.filter(it -> wanted.bank.isEmpty()
                                     || wanted.bank.equals(
@@ -134,10 +137,16 @@ final class StopLists {
         }
     }
 
-    private Optional<TransferFile> ifKept(int shard, long position) {
-        return position <= archive.facts.cutoff().records()
-                ? Optional.empty()
-                : Optional.of(archive.withoutAlerts(shard, position));
+    private Optional<Long> ifKept(long position) {
+        return Optional.of(position)
+                .filter(_ -> position > archive.facts.cutoff().records());
+    }
+
+    /** Stops are too sparse to share a block, so each table that it reads costs one. Without its row, an unresolved transfer waits. */
+    private Optional<TransferFile> ofRow(int shard, long position, long row, Predicate<TransferFile> counts) {
+        return Optional.of(archive.withoutRow(shard, position))
+                .filter(counts)
+                .map(file -> archive.withRow(shard, file, FactKey.of(row)));
     }
 
     private Runs<Long> runsOf(int shard, Wanted wanted) {

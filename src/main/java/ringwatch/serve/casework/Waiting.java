@@ -1,9 +1,13 @@
 package ringwatch.serve.casework;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
@@ -28,6 +32,8 @@ final class Waiting {
     record Hit(Rank rank, StoredTransfer stored) implements ListMerge.Item {}
 
     record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
+
+    record Stretch(Results.Page<StoredTransfer> page, boolean isLast) {}
 
     /** @param oldThrough the last position that was saved before format 6 */
     record Query(String bank, long oldThrough, Inquiries.Moment moment, BooleanSupplier timeIsUp) {
@@ -56,8 +62,23 @@ final class Waiting {
         answers.serve(Scan.class, Hits.class, this::scan);
     }
 
-    /** A page is empty only at the end, so a search that runs out of time gives none. The next gets further. */
-    void page(Reads reads, Query query, long after, int limit, Consumer<Read<Results.Page<StoredTransfer>>> done) {
+    /** A page is empty only at the end, so it searches one stretch after another until it has an item. */
+    static CompletableFuture<Read<Results.Page<StoredTransfer>>> firstPage(
+            long after, BooleanSupplier goesOn, LongFunction<CompletableFuture<Read<Stretch>>> search) {
+        return Read.after(search.apply(after), stretch -> {
+            if (stretch.isLast || !stretch.page.items().isEmpty()) {
+                return completedFuture(new Read.Found<>(stretch.page));
+            }
+            return goesOn.getAsBoolean()
+                    ? firstPage(stretch.page.next(), goesOn, search)
+                    : completedFuture(
+                            new Read.Unavailable<>(
+                                    "Very many resolved transfers follow this cursor. Ask again, and the search goes on from where it is"));
+        });
+    }
+
+    /** As far as one query gets in one source. */
+    void search(Reads reads, Query query, long after, int limit, Consumer<Read<Stretch>> done) {
         if (after > query.end()) {
             done.accept(new Read.Missing<>());
             return;
@@ -69,16 +90,10 @@ final class Waiting {
                     long next = source == Source.STOPPED || page.next() < list.through()
                             ? cursor(source, page.next())
                             : cursor(source, 0) + (1L << PLACE_BITS);
-                    if (!page.items().isEmpty() || next == query.end()) {
-                        done.accept(new Read.Found<>(new Results.Page<>(page.items(), next)));
-                    } else if (query.timeIsUp.getAsBoolean()) {
-                        done.accept(
-                                new Read.Unavailable<>(
-                                        "Very many resolved transfers follow this cursor. Ask again, and the search goes on from where it is"));
-                    } else {
-                        page(reads, query, next, limit, done);
-                    }
+                    done.accept(
+                            new Read.Found<>(new Stretch(new Results.Page<>(page.items(), next), next == query.end())));
                 })
+                .until(query.timeIsUp)
                 .gather(
                         ListMerge.everyShard(archive.keys, (from, wanted) -> new Scan(list, from, wanted)),
                         Rank.of(query.first(after) - cursor(source, 0) + 1));

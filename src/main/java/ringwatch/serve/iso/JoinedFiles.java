@@ -20,7 +20,10 @@ final class JoinedFiles extends InputStream {
         static Spelling in(Charset charset) {
             var spaces = " ".repeat("\ufeff".getBytes(charset).length / " ".getBytes(charset).length);
             return new Spelling(
-                    "\ufeff<".getBytes(charset), spaces.getBytes(charset), "/".getBytes(charset), "!".getBytes(charset));
+                    "\ufeff<".getBytes(charset),
+                    spaces.getBytes(charset),
+                    "/".getBytes(charset),
+                    "!".getBytes(charset));
         }
 
         boolean beginsFileAt(byte[] bytes, int at) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
@@ -270,9 +272,16 @@ final class Office {
                 page -> done.accept(page.rows())));
     }
 
-    Read<Results.Page<StoredTransfer>> waiting(String bank, long oldThrough, long after, int limit) {
-        var query = new Waiting.Query(bank, oldThrough, moment(), () -> false);
-        return await(done -> readers.waiting.page(reads, query, after, limit, done));
+    /** Each query's time is up from its start. */
+    Read<Results.Page<StoredTransfer>> waiting(
+            String bank, long oldThrough, long after, int limit, BooleanSupplier goesOn) {
+        var query = new Waiting.Query(bank, oldThrough, moment(), () -> true);
+        return Waiting.firstPage(
+                        after,
+                        goesOn,
+                        from -> CompletableFuture.completedFuture(this.<Read<Waiting.Stretch>>await(
+                                done -> readers.waiting.search(reads, query, from, limit, done))))
+                .join();
     }
 
     List<Census.Item> census(Census.Scope scope, long oldThrough) {

@@ -65,6 +65,18 @@ class WaitingTest {
         assertThat(all(office, "", oldThrough, 10)).isEmpty();
     }
 
+    @Test
+    void aSearchPassesAnyNumberOfResolvedPaymentsWhileItsCallerWaits() {
+        var office = new Office(1, 1, new MemoryFacts());
+        for (int i = 0; i < 3 * ListMerge.MAX_STEPS + 1; i++) {
+            office.reject(office.timeout("north:T" + i));
+        }
+        office.timeout("north:last");
+
+        assertThat(office.waiting("north", 0, 0, 10, () -> false)).isInstanceOf(Read.Unavailable.class);
+        assertThat(all(office, "north", 0, 10)).containsExactly("north:last");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2500})
     void aCensusCountsEachAlertAndStopOfItsSpanOnce(int upgradeAt) {
@@ -155,8 +167,9 @@ class WaitingTest {
     private static List<String> all(Office office, String bank, long oldThrough, int limit) {
         var ids = new ArrayList<String>();
         for (long after = 0; ; ) {
-            var page =
-                    ((Read.Found<Results.Page<StoredTransfer>>) office.waiting(bank, oldThrough, after, limit)).value();
+            var page = ((Read.Found<Results.Page<StoredTransfer>>)
+                            office.waiting(bank, oldThrough, after, limit, () -> true))
+                    .value();
             if (page.items().isEmpty()) {
                 return ids;
             }
