@@ -69,9 +69,9 @@ final class JoinedFiles extends InputStream {
         return bytes.length == 0 ? -1 : given;
     }
 
-    private static Charset charsetOf(byte[] start) {
+    private static Charset charsetOf(byte[] bytes) {
         return Stream.of(UTF_16BE, UTF_16LE)
-                .filter(wide -> has(start, 0, "\ufeff".getBytes(wide)) || has(start, 0, "<".getBytes(wide)))
+                .filter(wide -> has(bytes, 0, "\ufeff".getBytes(wide)) || has(bytes, 0, "<".getBytes(wide)))
                 .findFirst()
                 .orElse(UTF_8);
     }
