@@ -398,6 +398,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A copy of an archive still broke its original](storage/a-copy-of-an-archive-still-broke-its-original.md)
 - [A copy of an archive took its original's progress for its own](storage/a-copy-of-an-archive-took-its-originals-progress.md)
 - [A running node missed a file of its graph only hours later](storage/a-file-of-the-graph-was-missed-late.md)
+- [A fetched page outlived its shard](storage/a-page-outlived-its-shard.md)
 - [A flipped bit in the list of seats spread to other members](storage/a-flipped-bit-in-the-seats.md)
 - [A folder was put back under a running node](storage/a-folder-was-put-back-under-a-running-node.md)
 - [An election on a full disk cost a member its whole log](storage/a-full-disk-emptied-the-log.md)

@@ -302,7 +302,7 @@ final class Parts {
                 storage.writeLoop,
                 storage.upkeepLoop,
                 machine.loop("fetch"),
-                shards.background(),
+                shards.background()::run,
                 this::awaitsRoom,
                 rebuildPace,
                 machine.disk());

@@ -94,7 +94,7 @@ public final class GraphWriter {
         this.cutoffs = stores.cutoffs;
         this.copies = copies;
         this.listener = listener;
-        this.rebuilder = new Rebuilder(stores, loops, this::onRebuilt);
+        this.rebuilder = new Rebuilder(stores, loops, this::onRebuilt, this::onLatePage);
         this.holdings = new Holdings(edges, facts, rebuilder);
         this.rulings = new IdRulings(facts);
         this.alerts = new AlertSink(facts);
@@ -364,6 +364,10 @@ public final class GraphWriter {
             batch.clear();
         }
         rulings.onWritten();
+    }
+
+    private void onLatePage(int shard) {
+        holdings.dropUnlessHeld(shard);
     }
 
     private void onRebuilt(int shard) {

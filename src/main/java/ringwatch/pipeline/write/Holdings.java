@@ -75,6 +75,13 @@ final class Holdings {
         });
     }
 
+    /** A page that came late is as true as any, so a shard that has come back may keep it. */
+    void dropUnlessHeld(int shard) {
+        if (!held.get(shard)) {
+            facts.drop(shard);
+        }
+    }
+
     void onRebuilt(int shard) {
         whole.set(shard);
         fetched.set(shard);

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Loop;
 import ringwatch.cluster.reads.Job;
-import ringwatch.cluster.reads.Router;
+import ringwatch.cluster.reads.Reads;
 import ringwatch.store.Disk;
 
 /** Fetches the shards that this node was given and lacks, a few at a time. Owned by the writer. */
@@ -21,12 +23,12 @@ public final class Rebuilder {
     /** Two for each of a group's other copies, so that one page is read while another travels. */
     private static final int AT_ONCE = 4;
 
-    /** Pages are asked for through the router, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. A fetch waits while {@code awaitsRoom} for the bytes of memory that its next step takes. */
+    /** Pages are asked for in the background, and edges are stored on the upkeep loop. Facts have a loop of their own, since that one waits for each checkpoint. A fetch waits while {@code awaitsRoom} for the bytes of memory that its next step takes. */
     public record Loops(
             Loop write,
             Loop upkeep,
             Loop fetch,
-            Router background,
+            BiConsumer<Job, Consumer<Reads>> background,
             LongPredicate awaitsRoom,
             CopyPace pace,
             Disk disk) {}
@@ -34,6 +36,7 @@ public final class Rebuilder {
     private final GraphWriter.Stores stores;
     private final @Nullable Loops loops;
     private final IntConsumer onRebuilt;
+    private final IntConsumer onLatePage;
 
     /** For each shard that waits its turn, the last position that the writer has not written. */
     private final Map<Integer, Long> waiting = new TreeMap<>();
@@ -46,10 +49,12 @@ public final class Rebuilder {
     private long announcedThrough;
     private long notBefore;
 
-    Rebuilder(GraphWriter.Stores stores, @Nullable Loops loops, IntConsumer onRebuilt) {
+    /** @param onLatePage told when a fetch may have stored facts of a shard after it was cancelled */
+    Rebuilder(GraphWriter.Stores stores, @Nullable Loops loops, IntConsumer onRebuilt, IntConsumer onLatePage) {
         this.stores = stores;
         this.loops = loops;
         this.onRebuilt = onRebuilt;
+        this.onLatePage = onLatePage;
     }
 
     void add(int shard, long throughPosition) {
@@ -88,7 +93,7 @@ public final class Rebuilder {
                 var job = new Job(index);
                 var on = Objects.requireNonNull(loops);
                 var fetch = new ShardFetch(
-                        stores, on, shard, position, job, () -> on.write.execute(() -> onFetched(shard, job)));
+                        stores, on, shard, position, job, () -> onFetched(shard, job), () -> onLatePage.accept(shard));
                 fetching.put(shard, fetch);
                 fetch.start();
             }

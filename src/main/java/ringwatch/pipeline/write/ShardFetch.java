@@ -24,17 +24,27 @@ final class ShardFetch {
     private final long position;
     private final Job job;
     private final Runnable done;
+    private final Runnable onLatePage;
 
     /** Owned by the upkeep loop. */
     private EdgeStore.@Nullable Loader loader;
 
-    ShardFetch(GraphWriter.Stores stores, Rebuilder.Loops loops, int shard, long position, Job job, Runnable done) {
+    /** Its callbacks run on the write loop. */
+    ShardFetch(
+            GraphWriter.Stores stores,
+            Rebuilder.Loops loops,
+            int shard,
+            long position,
+            Job job,
+            Runnable done,
+            Runnable onLatePage) {
         this.stores = stores;
         this.loops = loops;
         this.shard = shard;
         this.position = position;
         this.job = job;
         this.done = done;
+        this.onLatePage = onLatePage;
     }
 
     void start() {
@@ -84,7 +94,7 @@ final class ShardFetch {
     private void fetchFacts(int table, byte[] from) {
         if (table == Table.values().length) {
             stores.facts().onFetched();
-            done.run();
+            loops.write().execute(done);
             return;
         }
         fetch(new ShardPages.FactsFrom(Table.values()[table], from), loops.fetch(), page -> {
@@ -94,7 +104,10 @@ final class ShardFetch {
                 fetchFacts(table, page.next());
             }
             stores.facts().writeFetched(page.facts().unpack());
-            if (page.isLast()) {
+            // The writer cancels and then drops, and does not wait for a page.
+            if (job.isCalledOff()) {
+                loops.write().execute(onLatePage);
+            } else if (page.isLast()) {
                 fetchFacts(table + 1, FactKey.NONE);
             }
         });
@@ -111,7 +124,7 @@ final class ShardFetch {
             return;
         }
         loops.background()
-                .run(
+                .accept(
                         job,
                         reads -> reads.ask(
                                 shard,
