@@ -94,6 +94,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [edges-beyond-memory](edges-beyond-memory.md) | A summary and a cache of blocks, over unchanged files | Current |
 | [fact-storage](fact-storage.md) | RocksDB's settings | Current for ids and reference data |
 | [the-writers-cost](the-writers-cost.md) | What storing a live transfer costs | Current |
+| [the-filter-of-ids](the-filter-of-ids.md) | How a restarted node gets its filter of ids back | Current |
 | [packs](packs.md) | Many facts under one key of RocksDB | Replaced by the next |
 | [plain-files](plain-files.md) | Transfers and rows in appended files, and reads that may wait | Current |
 | [what-one-machine-waits-for](what-one-machine-waits-for.md) | Why one machine falls over near 63,000 a second, and what did not pay | Current |

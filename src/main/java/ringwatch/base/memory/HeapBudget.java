@@ -113,7 +113,7 @@ public enum HeapBudget {
         return heapBytes < 3L << 30 ? 17 : 19;
     }
 
-    /** The first part is the filter of ids, which only a store that began empty has. */
+    /** The first part is the filter of ids. */
     private static long storeBytes(long heapBytes) {
         return heapBytes / 16 + backlogBytes(heapBytes) + recentBytes(heapBytes);
     }

@@ -7,6 +7,7 @@ import static ringwatch.store.disk.StoredKeys.HEADER_BYTES;
 import com.esotericsoftware.kryo.io.Input;
 import com.esotericsoftware.kryo.io.Output;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -34,12 +35,12 @@ final class IdIndex extends WriteBuffer<IdBuffer> {
     private final Column column;
 
     /** Guarded by the write buffer's lock. */
-    private final @Nullable SeenIds seen;
+    private final SeenIds seen;
 
     /** Likewise. */
     private final MissedIds missed = new MissedIds();
 
-    IdIndex(Database database, @Nullable SeenIds seen, Sizes sizes, Executor background) {
+    IdIndex(Database database, SeenIds seen, Sizes sizes, Executor background) {
         super(database, Family.IDS, sizes, background);
         this.column = database.column(Family.IDS);
         this.seen = seen;
@@ -49,7 +50,17 @@ final class IdIndex extends WriteBuffer<IdBuffer> {
     synchronized BitSet certainlyNew(int[] shards, byte[][] digests) {
         var places = new long[shards.length];
         Arrays.setAll(places, i -> placeOf(shards[i], digests[i], 0));
-        return seen == null ? new BitSet() : seen.lacking(places);
+        return seen.lacking(places);
+    }
+
+    synchronized int knownShards() {
+        return seen.knownShards();
+    }
+
+    /** Takes stored ids into the filter. With them, it has all those of the shards below a number. */
+    synchronized void recall(LongList places, int knownShards) {
+        places.forEach(seen::add);
+        seen.onKnown(knownShards);
     }
 
     /** Takes the ids among the facts. */
@@ -68,7 +79,7 @@ final class IdIndex extends WriteBuffer<IdBuffer> {
         long place = placeOf(fact.shard(), fact.key());
         long position = FactKey.number(fact.key());
         boolean wasMissed = missed.onAdded(generation, place);
-        boolean isNew = (seen != null && seen.add(place)) || wasMissed;
+        boolean isNew = seen.add(place) || wasMissed;
         fill(ID_BYTES).add(generation, place, position, isNew);
     }
 
@@ -80,7 +91,7 @@ final class IdIndex extends WriteBuffer<IdBuffer> {
         long added;
         // In the order that a fact moves, so that none is missed.
         synchronized (this) {
-            if (seen != null && !seen.mayHave(place)) {
+            if (!seen.mayHave(place)) {
                 return;
             }
             addBuffered(filling(), generation, place, positions);
@@ -145,6 +156,14 @@ final class IdIndex extends WriteBuffer<IdBuffer> {
         }
     }
 
+    static int shardOf(long place) {
+        return (int) (place >>> (DIGEST_BYTES * Byte.SIZE));
+    }
+
+    static long placeOfStored(byte[] storedKey) {
+        return placeOf(Byte.toUnsignedInt(storedKey[0]), storedKey, HEADER_BYTES + Integer.BYTES);
+    }
+
     private static long placeOf(int shard, byte[] key) {
         return placeOf(shard, key, Integer.BYTES);
     }
@@ -159,7 +178,7 @@ final class IdIndex extends WriteBuffer<IdBuffer> {
 
     private static byte[] storedKey(int generation, long place) {
         var key = ByteBuffer.allocate(HEADER_BYTES + STEM_BYTES)
-                .put((byte) (place >>> (DIGEST_BYTES * Byte.SIZE)))
+                .put((byte) shardOf(place))
                 .put((byte) Table.IDS.ordinal())
                 .putInt(generation);
         for (int i = DIGEST_BYTES - 1; i >= 0; i--) {

@@ -33,6 +33,7 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     private final Database database;
     private final StoredTables tables;
     private final Deletions deletions;
+    private final IdRecall recall;
 
     private final ExecutorService sorter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("sort").daemon().factory());
@@ -45,6 +46,7 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
         Executor background = task -> sorter.execute(() -> database.ifOpen(task));
         deletions = new Deletions(database);
         tables = new StoredTables(database, deletions, memoryBytes, background);
+        recall = new IdRecall(database.column(Family.IDS), tables.ids());
         unmergedBytes = database.call(database::unmergedBytes);
     }
 
@@ -214,6 +216,11 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     @Override
     public BitSet certainlyNewIds(int[] shards, byte[][] digests) {
         return tables.ids().certainlyNew(shards, digests);
+    }
+
+    /** One step of the {@link IdRecall}, on one thread. Returns whether another is needed. */
+    boolean recallIds() {
+        return database.call(recall::step);
     }
 
     @Override

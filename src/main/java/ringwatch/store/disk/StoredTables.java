@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
+import ringwatch.base.model.Keys;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Table;
 
@@ -21,7 +22,7 @@ final class StoredTables {
     /** For any other look-up table. More would gain little, and lengthen the search of a scan. */
     private static final WriteBuffer.Sizes SMALL = new WriteBuffer.Sizes(128 << 10, Long.MAX_VALUE);
 
-    /** A new store takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
+    /** The filter of ids takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
     private static final int SEEN_IDS_DIVISOR = 4;
 
     private final Map<Table, StoredTable> tables = new EnumMap<>(Table.class);
@@ -31,8 +32,8 @@ final class StoredTables {
     StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
         boolean hasNoIds =
                 database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0;
-        var seen = hasNoIds ? new SeenIds(memoryBytes / SEEN_IDS_DIVISOR) : null;
-        if (seen == null) {
+        var seen = new SeenIds(memoryBytes / SEEN_IDS_DIVISOR, hasNoIds ? Keys.MAX_SHARDS : 0);
+        if (!hasNoIds) {
             database.compactions(Family.IDS).neverPile();
         }
         var bulk = new WriteBuffer.Sizes(memoryBytes / BULK_DIVISOR, memoryBytes / BULK_DIVISOR / FILE_DIVISOR);

@@ -52,6 +52,13 @@ public final class FactBenchmark {
         try (var facts = FactFolder.open(folder, MEMORY_BYTES)) {
             System.out.printf("open: %d ms%n", (System.nanoTime() - start) / 1_000_000);
             time("new id", transfers, number -> !isKnown(facts, id(~number)));
+            start = System.nanoTime();
+            int steps = 1;
+            while (facts.recallIds()) {
+                steps++;
+            }
+            System.out.printf("recall: %d steps, %d ns an id%n", steps, (System.nanoTime() - start) / transfers);
+            time("new id, filtered", transfers, number -> !isKnown(facts, id(~number)));
             time("old id", transfers, number -> isKnown(facts, id(number)));
             time("transfer", transfers, number -> {
                 var id = id(number);
