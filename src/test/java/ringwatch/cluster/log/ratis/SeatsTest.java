@@ -118,13 +118,17 @@ class SeatsTest extends OnMembers {
     void theLeadIsPassedOnWhileASeatWaitsForItsNewcomer() {
         members.seat(List.of(a, b, c, d, e, SPARE));
         Members.pause(Duration.ofSeconds(2));
+        // The wish is dropped during an election, or if the heir has been silent.
+        members.commit("all keep up", FIVE);
+        int leader = members.leader(FIVE);
+        int heir = leader == c ? a : c;
 
-        members.log(a).handOver(c);
+        members.log(leader).handOver(heir);
 
         var since = new Stopwatch();
-        members.await("c leads", () -> members.leaders(FIVE).equals(List.of(c)));
+        members.await("the heir leads", () -> members.leaders(FIVE).equals(List.of(heir)));
         assertThat(since.passed(Duration.ofSeconds(5))).isFalse();
-        assertLogHolds(FIVE, "first");
+        assertLogHolds(FIVE, "first", "all keep up");
     }
 
     @Test
