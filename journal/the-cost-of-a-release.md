@@ -51,3 +51,9 @@ Admission refused most of the stall's 60,000, so no run has had that many to rel
 - What is left is flat. In a rehearsal, 58% of the query loop was reads of the store, which are about ten for a release, and a sixth was summing the standing up.
 - A transfer from before its node's checkpoint, or older than the ids that `LatelyCited` keeps, still asks every shard. So does a backlog when the rule is first set after a restart.
 - A group of disputed timeouts is read again about once a minute, when the ledger forgets the writes that its precondition needs.
+
+## The heap of disputes
+
+A review suspected that `Disputes` was neither bounded nor counted. It was bounded, at 65,536 timeouts, but not in bytes, and not in the heap's account.
+Each timeout's precondition names about ten things, and two or three more for every case that cites it, of which there can be 32 on each shard. By our estimate that is 40 MB or more when full, which is all the slack of the least heap. No node was seen to run short.
+It now draws on the account, up to an eighth. A group that finds no room is kept without its precondition, and so is read again at each of its turns, as all once were.

@@ -50,7 +50,8 @@ final class Relay implements Follower.Listener {
                 parts.presence::canCheck,
                 () -> parts.clock.read(parts.front.nowNanos()).micros(),
                 parts.storage.queue::lagNanos,
-                parts.ingest::isBusy);
+                parts.ingest::isBusy,
+                machine.heap());
         pipeline = new Pipeline(parts, lateReleases);
     }
 

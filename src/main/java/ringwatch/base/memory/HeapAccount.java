@@ -3,7 +3,7 @@ package ringwatch.base.memory;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The part of a node's heap from which its mule filters, indexes of blocks, requests, hard searches and backtests all draw, so that
+ * The part of a node's heap from which its mule filters, indexes of blocks, requests, hard searches, disputed timeouts and backtests all draw, so that
  * none counts on bytes that another holds. The edges of hubs live in what is free, and give way. Any thread may call.
  */
 public final class HeapAccount {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.OwedChecks;
@@ -54,6 +55,7 @@ public final class LateReleases {
     private final LongSupplier nowMicros;
     private final LongSupplier writerLagNanos;
     private final BooleanSupplier transfersWait;
+    private final HeapAccount heap;
     private final LatelyCited cited;
     private @Nullable Work work;
 
@@ -64,7 +66,9 @@ public final class LateReleases {
             IntPredicate canCheck,
             LongSupplier nowMicros,
             LongSupplier writerLagNanos,
-            BooleanSupplier transfersWait) {
+            BooleanSupplier transfersWait,
+            HeapAccount heap) {
+        this.heap = heap;
         this.transfersWait = transfersWait;
         this.writerLagNanos = writerLagNanos;
         this.casework = casework;
@@ -91,6 +95,9 @@ public final class LateReleases {
 
     public void tick() {
         if (!host.ledger().policy().rules().releasesCleanTimeouts()) {
+            if (work != null) {
+                work.disputes.close();
+            }
             work = null;
         } else if (canCheck.test(self)) {
             work = work != null ? work : new Work();
@@ -114,7 +121,7 @@ public final class LateReleases {
         private final Queue<Timeout> found = new ArrayDeque<>();
         private final Queue<Timeout> foundOld = new ArrayDeque<>();
         private final Disputes disputes =
-                new Disputes(SLOW_BATCH, read -> host.ledger().holds(read, Events.of(List.of()), null));
+                new Disputes(SLOW_BATCH, read -> host.ledger().holds(read, Events.of(List.of()), null), heap);
         private final List<Chore> chores = List.of(
                 new Chore(0, this::findNew),
                 new Chore(0, () -> release(found, pace.next(), pace::onBegun)),
