@@ -126,6 +126,11 @@ public record Call(
         return method.equals(HttpMethod.PUT) && path.startsWith("/v1/imports/");
     }
 
+    /** Whether a sound node takes about a second over it, and works on only a few at once. */
+    boolean takesLong() {
+        return isChunk() || path.equals("/v1/backtest");
+    }
+
     public static Call get(String path) {
         return new Call(HttpMethod.GET, path, null, NO_BODY, true);
     }

@@ -175,7 +175,7 @@ final class Lane extends VerticleBase {
         }
     }
 
-    /** Chunks that simply took turns would all end up waiting at the slowest node. */
+    /** Long calls that simply took turns would all end up waiting at the slowest node. */
     private Link pickLeastBusy() {
         var best = pick();
         int first = turn;
@@ -239,7 +239,7 @@ final class Lane extends VerticleBase {
         void attempt(boolean atLastNode) {
             if (!reply.isDone()) {
                 boolean again = atLastNode && !links.get(turn).shunned();
-                var link = again ? links.get(turn) : call.isChunk() && retries == 0 ? pickLeastBusy() : pick();
+                var link = again ? links.get(turn) : call.takesLong() && retries == 0 ? pickLeastBusy() : pick();
                 node = turn;
                 attemptNanos = System.nanoTime();
                 unsavedNanos = maybeSaved ? unsavedNanos : attemptNanos - startNanos;
@@ -359,7 +359,7 @@ final class Lane extends VerticleBase {
 
         @Override
         public boolean takesLong() {
-            return call.isChunk();
+            return call.takesLong();
         }
 
         /** A copy that was left behind still takes its part of a slow network, so each move makes a large call more patient. */
