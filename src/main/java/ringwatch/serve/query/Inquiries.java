@@ -93,7 +93,7 @@ public final class Inquiries {
     /** For a query that starts now and may answer in part: whether it should answer with what it has, lest it be given up. */
     public BooleanSupplier timeToWrapUp() {
         long startNanos = front.nowNanos();
-        return () -> front.nowNanos() - startNanos > GATHERING_NANOS;
+        return () -> front.nowNanos() - startNanos > outbox.deadline().stretch(GATHERING_NANOS);
     }
 
     <T> CompletableFuture<Read<T>> start(Steps<T> steps) {
