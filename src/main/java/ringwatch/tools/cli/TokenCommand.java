@@ -127,8 +127,11 @@ final class TokenCommand extends Printing {
         folder.replaceAdminToken();
         out().println("The new admin token is in " + folder.tokenFile());
         var survey = new StatusPoll(folder);
-        if (!LocalNodes.await(() -> survey.unanswering(PATIENCE).isEmpty(), PATIENCE)) {
-            err().println("Nodes " + survey.unanswering(PATIENCE) + " have not taken it yet. A node on another machine"
+        boolean allHaveIt = LocalNodes.await(() -> survey.unanswering(PATIENCE).isEmpty(), PATIENCE);
+        // The wait's last look may have begun long before its end.
+        var lacking = allHaveIt ? List.of() : survey.unanswering(PATIENCE);
+        if (!lacking.isEmpty()) {
+            err().println("Nodes " + lacking + " have not taken it yet. A node on another machine"
                     + " honours the old token until you copy cluster.json there. `status` shows which have taken it");
         }
     }
