@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.model.Signature;
 import ringwatch.base.config.BackupKeys;
 import ringwatch.base.config.Blueprint;
 import ringwatch.client.ClientSettings;
@@ -40,7 +41,7 @@ class AllSitesLostIT {
     private String token;
     private String cursor;
     private List<JsonNode> alerts;
-    private JsonNode changes;
+    private List<JsonNode> changes;
     private List<JsonNode> mustBeKept;
     private List<JsonNode> acknowledged;
 
@@ -164,7 +165,7 @@ class AllSitesLostIT {
 
             mustBeKept = load.answers();
             alerts = old.feed("alerts");
-            changes = old.client().get("/v1/changes").join().json().path("items");
+            changes = old.feed("changes");
             cursor = old.client()
                     .page("decisions", null, Math.min(mustBeKept.size(), 10_000))
                     .join()
@@ -211,13 +212,20 @@ class AllSitesLostIT {
         assertThat(cluster.feed("alerts").subList(0, alerts.size()))
                 .isNotEmpty()
                 .isEqualTo(alerts);
-        assertThat(cluster.client().get("/v1/changes").join().json().path("items"))
-                .hasSize(3)
-                .isEqualTo(changes);
+        // A kill may cost a timeout, which the cluster releases by itself at any later time.
+        var keptChanges = cluster.feed("changes");
+        assertThat(keptChanges.subList(0, changes.size())).isEqualTo(changes);
+        assertThat(butLateReleases(keptChanges)).hasSize(3).isEqualTo(butLateReleases(changes));
         assertThat(cluster.client().page("decisions", cursor, 1).join().json().at("/items/0"))
                 .isEqualTo(List.copyOf(rows.values()).get(Math.min(mustBeKept.size(), 10_000)));
         var analyst = cluster.client(ClientSettings.of(cluster.folder()).withToken(token));
         assertThat(analyst.get("/v1/me").join().status()).isEqualTo(401);
+    }
+
+    private static List<JsonNode> butLateReleases(List<JsonNode> changes) {
+        return changes.stream()
+                .filter(change -> !change.required("who").asString().equals(Signature.LATE_CHECK))
+                .toList();
     }
 
     private static void awaitMore(LocalCluster cluster, SteadyLoad load) throws InterruptedException {
