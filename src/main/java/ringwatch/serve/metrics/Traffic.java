@@ -2,11 +2,13 @@ package ringwatch.serve.metrics;
 
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.model.Chunk;
@@ -41,6 +43,7 @@ public final class Traffic {
     private final Tally<Answer> answers;
     private final Counter refusals;
     private final Counter alerts;
+    private final LongAdder openRequests = new LongAdder();
     private final Map<Reason, CounterDataPoint> weakAlerts = new EnumMap<>(Reason.class);
     private final Map<Reason, CounterDataPoint> strongAlerts = new EnumMap<>(Reason.class);
 
@@ -63,6 +66,11 @@ public final class Traffic {
                 Answer.values());
         refusals = counter(registry, "ringwatch_refusals_total", "Transfers that this node refused", "cause");
         alerts = counter(registry, "ringwatch_alerts_total", "Alerts of the whole cluster", "kind", "strength");
+        GaugeWithCallback.builder()
+                .name("ringwatch_open_transfer_requests")
+                .help("Requests of transfers that this node has read and not yet answered")
+                .callback(gauge -> gauge.call(openRequests.doubleValue()))
+                .register(registry);
     }
 
     /** Not for a replay, which would count the past again. */
@@ -98,6 +106,7 @@ public final class Traffic {
 
             @Override
             public CompletableFuture<List<Outcome>> submit(String sender, List<Transfer> transfers, long arrivedNanos) {
+                openRequests.increment();
                 return intake.submit(sender, transfers, arrivedNanos)
                         .thenApply(outcomes -> count(outcomes, arrivedNanos));
             }
@@ -135,6 +144,7 @@ public final class Traffic {
 
     /** On any thread. A paced request waits its turn on purpose, and a refused one does no work, so neither is timed. */
     private List<Outcome> count(List<Outcome> outcomes, long arrivedNanos) {
+        openRequests.decrement();
         for (var outcome : outcomes) {
             answers.add(
                     switch (outcome) {

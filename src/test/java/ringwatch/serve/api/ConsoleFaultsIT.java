@@ -65,6 +65,7 @@ class ConsoleFaultsIT extends ConsoleStory {
         cluster.await("the streams", () -> streams.stream().allMatch(stream -> stream.sent.get() > 1));
         Stall.timeOut(
                 cluster,
+                streams.size(),
                 transfer("good", "TA", "TB", "1"),
                 transfer("bad", "TC", "TM", "1"),
                 transfer("other", "TD", "TE", "1"));

@@ -49,7 +49,7 @@ class LateChecksIT {
                 () -> submit(bank, "wait=600", Reply.XML, PACS_008),
                 () -> bank.submit(transfer("hasty", "C", "D", "5")));
 
-        var got = Stall.around(cluster, Duration.ofSeconds(3), calls);
+        var got = Stall.around(cluster, Duration.ofSeconds(3), 0, calls);
 
         var one = got.getFirst().ok();
         assertThat(one.get("reasons").toString()).contains("timeout");

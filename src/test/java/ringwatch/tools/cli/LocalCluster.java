@@ -2,7 +2,9 @@ package ringwatch.tools.cli;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -365,8 +367,14 @@ public final class LocalCluster implements AutoCloseable {
         return new NodeClaim(folder, node).process();
     }
 
+    /** A process goes on until the thread that takes a {@code STOP} has had a core, so this waits for that. */
     void signal(String name, int node) throws IOException, InterruptedException {
-        spawn(List.of("sh", "-c", "kill -" + name + " " + pid(node))).finish().succeeded();
+        long pid = pid(node);
+        spawn(List.of("sh", "-c", "kill -" + name + " " + pid)).finish().succeeded();
+        if (name.equals("STOP")) {
+            var status = new File("/proc/" + pid + "/status");
+            await("node " + node + " to stand still", () -> contentOf(status).contains("State:\tT"));
+        }
     }
 
     private void killAll() {
