@@ -102,3 +102,19 @@ We read the changed fault tests against their forms in 0.3.0, and asked what cou
 over 8 s after the stall has ended. That is not mended: the story names both misses, under its old bound.
 
 We planted no faults to try the tighter checks. `ConnectionsTest` and `LocalCluster.status` still wait 8 and 15 s of real time.
+
+## A search for failures by chance
+
+We read the classes on real nodes for anything that a pause of a second could break. We also ran six of them while a random node or command was stopped for 0.75 to 1.5 s, every 1 to 4 s. All 37 tests passed that, so each of these was found by reading.
+
+| Cause | Shown by | Cure |
+| --- | --- | --- |
+| `backtest` sent its steps round in turn, and a node refuses a third | Five fake nodes, one four times slower, and 150 steps: 16 and 1 refusals in two runs, and then none in two | A step goes to the least busy node, as a chunk does |
+| A stall of 10.5 s was counted from the sending of its request. The log was once back 0.13 s after it | A request that came 4 s late was approved, and now times out. At 1.2 and 2.5 s it timed out even before, on starved cores | It counts from the arrival, which a gauge shows |
+| A node may say that it is ready just before it notices a stall | Not shown in seven tries | A stall ends when each node has answered a read |
+| `kill -STOP` returns before the process stands still | Not tried | The fixture waits for that |
+| The time to gather a page did not grow with the deadline | Not tried | It does |
+| A release of a timeout is a change, and `AllSitesLostIT` counted them all | Not tried | It counts the others, and compares all |
+
+`LastReleaseIT` must use the real deadline, and allows no refusal. Beside other clusters on eight cores it met four, so it needs cores of its own.
+The two limits of a backtest's step, 4 and 5 s, still do not grow with the deadline.
