@@ -183,3 +183,58 @@ They cost the checks 35 µs, or **2.3 percent of all.** At 60,000 a second the s
 
 Is this build faster or slower than 0.3.0 on many machines? Their figures come from different hosts, and one machine has neither the tunnels nor 33 nodes' worth of packets. And what reasons do the nodes give for their refusals after a stall, and when a machine is lost?
 We take 33 + 6 machines for about half an hour. Each holds a node of two clusters at scale 0.2, one of each release, and one cluster is frozen while the other is measured. So both have warm code, their own format and their own default rules.
+
+**It costs as much processor time as 0.3.0 with the new checks on, times out about as often, and is 8 ms slower.** `79536c60` and `6998cc44` held seed 90417, with heaps of 3 GiB. 0.3.0 can have only five log-only nodes, so one machine idled in its turns.
+Each turn was 60 s after a ramp of 25, in this order. A latency is the mean or the range of the three clients'. No checked answer was wrong, and no approval was searched again.
+
+| Release | Rate | Steal | Timeouts | In the median second | Refusals | p50; p99, ms | µs for a transfer |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | ---: |
+| This, to warm up | 45,000 | 0.35 | 0.389% | 8 | 0 | 52; 164 to 166 | 998 |
+| 0.3.0, to warm up | 45,000 | 0.35 | 0.038% | 8 | 0 | 43; 91 to 218 | 1,026 |
+| This | 45,000 | 0.43 | 0.073% | 5 | 0 | 50; 91 to 96 | 927 |
+| 0.3.0 | 45,000 | 0.52 | 0.044% | 14 | 0 | 42; 88 to 93 | 932 |
+| This | 45,000 | 0.67 | 0.073% | 21 | 108 | 59; 119 to 131 | 962 |
+| 0.3.0 | 45,000 | 0.46 | 0.084% | 17 | 147 | 51; 113 to 250 | 936 |
+| This | 45,000 | 0.52 | 0.070% | 16 | 58 | 54; 129 to 149 | 944 |
+| 0.3.0 | 45,000 | 0.39 | 0.023% | 6 | 0 | 45; 106 to 120 | 904 |
+| This | 60,000 | 0.35 | 0.034% | 7 | 0 | 55; 105 to 217 | 815 |
+| 0.3.0 | 60,000 | 0.38 | 0.151% | 12 | 0 | 47; 94 to 156 | 803 |
+
+- **The searches' tail is shorter, and the log's is longer.** By the nodes' own count, rounds timed out 1.4 transfers a second at 45,000, where they had 3.1. The log timed out 14, where it had 8.
+- **The 8 ms are all on the way to and through the log.** A trip takes 13 ms for 10, and the wait for it 4.7 for 3.1.
+- This build's refusals came from one machine that lost over two cores and fell behind the log. The client's trickle to it is enough to miss "nothing refused". We did not record 0.3.0's reasons.
+- The warm-up's timeouts came from two leaders in turn whose hosts took 1.2 to 2.3 cores.
+
+We blamed the 8 ms on [entries that come every 6 ms](a-trip-through-the-log.md#fewer-entries-are-no-slower) in place of 4, and were a third right. A patch changed that gap every 8 s, seven or eight times each. Cells are of the median second.
+
+| Gap, ms | 4 | 5 | 6 |
+| --- | --- | --- | --- |
+| At 45,000, steal 0.41: p50; p99; timeouts | 49.8; 94; 5 | 51.1; 95; 11 | 52.5; 96; 10 |
+| At 60,000, steal 0.29 | 50.8; 99; 8 | 51.4; 92; 9 | 50.4; 96; 9 |
+
+That is too little to change it again. The rest may be the sixth seat, since a commit now waits for the fourth of six members and not the third of five. We did not test that.
+
+### The refusals' reasons
+
+| Refusals | What the nodes had said |
+| --- | --- |
+| The 596 while a machine was rebuilt | "A token of this sender was revoked while these lines waited." The three clients of an earlier run had ended their search of approvals, and revoked their own tokens of the same banks. The loss had caused none |
+| For 15 s after a stall of 2 | First "Every copy of some shard is behind", 34,000 times, and then 238,000 times that too many were under way. For 4 s the cluster decided only 16,000 to 24,000 a second, while every node compiled and the log alone took up admission's target. So the senders' backlog grew to 89,000, and then drained at the 8,000 a second that those hosts had to spare |
+
+The same logs showed [a bug in the releases](bugs/casework/a-timeout-found-twice-stopped-releases.md).
+
+We then held all writers for 2 s, once for each row. Times count from the stall's end. `a8b71020` sheds for as long as resends come, and `40d5275e` also refuses a stall's queue once it sheds.
+
+| Build | Rate | Steal | Timeouts | Refusals | The last, s | Normal, s |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `79536c60` | 30,000 | 0.46 | 47,000 | 32,000 | 1 | 4 |
+| `a8b71020`, twice | 30,000 | 0.23 | 84,000; 43,000 | 32,000 | 1 | 5; 3 |
+| `79536c60` | 45,000 | 0.34 | 129,000 | 52,000 | 7 | 10 |
+| `a8b71020` | 45,000 | 0.40 | 87,000 | 220,000 | 10 | 11 |
+| `40d5275e`, twice | 45,000 | 0.29 | 49,000; 134,000 | 263,000; 51,000 | 10; 4 | 11; 10 |
+
+At 45,000 it either sheds or times out, and is normal again after 10 s in both ways. So few runs cannot rank the builds.
+
+## The fifth question
+
+What does the final code of this release sustain at full size, on a new seed and with approvals searched again? And what do its start, NDJSON, a stall, a lost machine, a lost site and a flood cost, and whom does it stop? These are promises about full size, so they take 33 + 6 machines for an hour.
