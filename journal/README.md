@@ -152,6 +152,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [the-cost-of-a-release](the-cost-of-a-release.md) | Why a release took 9 ms, and what replaced its questions | Current |
 | [a-switch-and-a-bridge](a-switch-and-a-bridge.md) | One token for all banks, and exactly one reply in Kafka | Current |
 | [banks-share-the-work](banks-share-the-work.md) | What a bank may see and do, paged queues, and the report | Current |
+| [what-a-bank-may-flag](what-a-bank-may-flag.md) | Exempt and large accounts are left to the hub's staff | Current |
+| [long-reads](long-reads.md) | A report and a search for waiting payments go on while the caller waits | Current |
 | [outcomes](outcomes.md) | What became of a payment, with no guessed match | Current |
 | [whether-money-moved](whether-money-moved.md) | One rule for checks, traces, expiry and queues | Current |
 | [one-standing](one-standing.md) | All that bears on a payment, and one value for having seen it | Current |

@@ -41,3 +41,18 @@ With all five cures and a hundred more tests, a run took 1,508 s, beside one oth
 **A cause that we had missed.** That run timed out a transfer of `HardCasesIT`, whose deadline is 10 s. Linux shares busy cores out by session. Every other test's nodes have one each, but these shared Maven's with all test processes.
 Now each test process and each of those nodes has its own. The class had taken 433 s, and takes 30 alone.
 With that, and the machine to itself, the next run passed in 1,285 s. The lane of faults now sets the time: its promise check, the tests of the log and those of the API run in turn.
+
+## Two green runs were not enough
+
+That code passed twice here, and then failed two tests on another machine. So we stopped shortening the run, and made it surer.
+
+| Failure, or risk | Cause | Cure |
+| --- | --- | --- |
+| `upgrade --finish` got one 504 | The product's. The wish to raise the format goes straight to the leader, so the barrier after it could overtake it. We found that by reading, and then staged it on a lossy simulated network | The node repeats the wish until the format is raised, or a node objects |
+| `FactsVolumeTest` saw too little room taken | The test's, by our reading: the first file's size depended on when the sorting thread got a core | It flushes that file first, and asks for a quarter more |
+| The client's tests of where calls go | A sound fake node that was held up for 0.4 s seemed frozen. With random threads held for up to 1.5 s, they failed 22 times in 17 runs | Tests give each node's clock. None failed in 14 such runs |
+| `SeatsTest` passed the lead on during an election | It failed 4 of 25 such runs | It first commits on all members. None failed in 25 |
+| Three classes with a short deadline ran among other clusters | `LastReleaseIT` met four refusals so, and none on cores of its own | They run in the lane of time, which makes the run longer |
+
+Running the classes on real nodes at several times their usual load taught us little. One failed, and only since it was starved for three minutes. Holding single threads up found more, in less time.
+[The strict tests](strict-tests.md#a-search-for-failures-by-chance) has what reading those classes found.
