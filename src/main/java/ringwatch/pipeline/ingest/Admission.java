@@ -221,7 +221,7 @@ public final class Admission {
         target.endPeriod(
                 overload.isTight() || hasBulk,
                 inFlight.size() > 2 * Math.max(limit.size(), limit.sizeForBulk()),
-                isShedding());
+                isShedding() && cluster.isFlooded());
         limit.endPeriod(inFlight.size(), overload.isTight());
         limiter.endPeriod(target.isKept());
         room = limit.size();

@@ -58,9 +58,6 @@ final class LatencyTarget {
     /** Nor are they worth the room for the usual load and some resends, without which an overload would never end. */
     private static final double OVER_USUAL = 1.15;
 
-    /** A flood's resends count as part of it for half a minute at most. */
-    private static final int MOST_RESEND_PERIODS = 600;
-
     /** Hosts can be slow at any load, as while code is compiled again. So the target is cut further only if more than this share is late. */
     private static final double LEAST_SHARE = 0.5;
 
@@ -75,7 +72,6 @@ final class LatencyTarget {
     private double share = 1;
 
     private boolean isFlooded;
-    private int resendPeriods;
     private int heldPeriods;
     private double meanNanos;
     private int usualPeriods;
@@ -151,8 +147,8 @@ final class LatencyTarget {
      * @param isHolding load is being held back
      * @param hasBacklog far more is in flight than the limit allows, so late answers are not the target's doing
      */
-    void endPeriod(boolean isHolding, boolean hasBacklog, boolean isShedding) {
-        noteFlood(isShedding);
+    void endPeriod(boolean isHolding, boolean hasBacklog, boolean isFlooded) {
+        this.isFlooded = isFlooded;
         if (cluster.hasAnswers()) {
             if (!isHolding && cluster.queued().all() == 0) {
                 learn();
@@ -161,17 +157,6 @@ final class LatencyTarget {
                     ((double) cluster.latencyNanos() - meanNanos) * Admission.PERIOD_NANOS / ClusterLoad.MEMORY_NANOS;
             steer(isHolding && !hasBacklog);
         }
-    }
-
-    /** Its resends belong to a flood, for up to twice its time. Any longer, its strict target could keep out a load that fits. */
-    private void noteFlood(boolean isShedding) {
-        int more = cluster.isFlooded() ? 2 : -1;
-        resendPeriods = isShedding ? Math.clamp(resendPeriods + more, 0, MOST_RESEND_PERIODS) : 0;
-        isFlooded = resendPeriods > 0 && (cluster.isFlooded() || isOverUsual());
-    }
-
-    private boolean isOverUsual() {
-        return cluster.inTimeRate() > OVER_USUAL * usualRate;
     }
 
     private void learn() {
@@ -192,7 +177,7 @@ final class LatencyTarget {
         boolean isTooSlow = cluster.latencyNanos()
                 > (isFlooded ? restingNanos() : Math.max(slowNanos(), cluster.logNanos() + 2 * LEAST_QUEUE_NANOS));
         heldPeriods = isHolding && !cluster.isStalled() ? heldPeriods + 1 : 0;
-        boolean hasRateToSpare = cluster.runsAt(LEAST_KEPT) && isOverUsual();
+        boolean hasRateToSpare = cluster.runsAt(LEAST_KEPT) && cluster.inTimeRate() > OVER_USUAL * usualRate;
         boolean mayFall =
                 heldPeriods > SETTLING_PERIODS && (isTooSlow || (hasRateToSpare && (isFlooded || !isOftenLate())));
         double steps = mayFall ? Math.min(MOST_STEPS, excess - 1) : isQueued() ? -1 : -MOST_STEPS / 2.0;

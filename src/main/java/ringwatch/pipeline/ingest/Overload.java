@@ -44,7 +44,7 @@ final class Overload {
     /** So long after a stall the cluster has shown its speed. Shedding also ends so long after it last mattered. */
     private static final long SETTLED_NANOS = Nanos.millis(500);
 
-    /** A pause sheds some at any load, so under this share does not matter. Nor does any, once all that is sent fits the best rate with no queue. */
+    /** A pause sheds some at any load, so under this share does not matter. Nor does any, once all that is sent fits the best rate. */
     private static final double LEAST_SHED = 0.02;
 
     private final ClusterLoad cluster;
@@ -107,10 +107,11 @@ final class Overload {
         unshedNanos = isShedding ? 0 : unshedNanos + Admission.PERIOD_NANOS;
         overdueNanos = queued.overdue() == 0 ? 0 : overdueNanos + Admission.PERIOD_NANOS;
         noteFullness(queued, hasExcuse, requestSize);
-        boolean sheds = cluster.shedsOver(LEAST_SHED);
-        // Senders that pace their resends offer little more than is answered, however many they have left.
-        boolean fits = cluster.isOfferedUnder(FULL_SPEED) && !(sheds && target.isQueued());
-        if (overflows(queued) || drainsTooSlowly(queued) || stands(queued) || (sheds && !fits)) {
+        boolean fits = cluster.isOfferedUnder(FULL_SPEED);
+        if (overflows(queued)
+                || drainsTooSlowly(queued)
+                || stands(queued)
+                || (cluster.shedsOver(LEAST_SHED) && !fits)) {
             begin();
         } else {
             calmNanos += Admission.PERIOD_NANOS;

@@ -65,7 +65,7 @@ class ConcurrencyLimitTest {
                     new Load(answers, new Load.Queued(offered - count, 0, 0), 0, 0, target.levels(), List.of(demand)),
                     nowNanos);
             cluster.endPeriod(Admission.PERIOD_NANOS, nowNanos, isShedding && target.isKept(), false);
-            target.endPeriod(isShedding, false, isShedding);
+            target.endPeriod(isShedding, false, isShedding && cluster.isFlooded());
             limit.endPeriod(inFlight, isShedding);
         }
         return count * PERIODS_PER_SECOND;

@@ -27,21 +27,7 @@ class PacedResendsTest {
     }
 
     @Test
-    void sheddingGoesOnBelowTheBestRateWhileAnswersQueue() {
-        run(2000, 15_000, 1000, 90, 0);
-
-        assertThat(overload.isShedding()).isTrue();
-    }
-
-    @Test
-    void itEndsOnceTheyDoNot() {
-        run(2000, 15_000, 1000, 50, 0);
-
-        assertThat(overload.isShedding()).isFalse();
-    }
-
-    @Test
-    void aQueueSoonAfterItsEndIsNoDipOfTheSpeed() {
+    void aQueueSoonAfterSheddingIsNoDipOfTheSpeed() {
         run(2000, 15_000, 0, 50, 0);
         assertThat(overload.isShedding()).isFalse();
 
@@ -59,23 +45,6 @@ class PacedResendsTest {
         assertThat(overload.isShedding()).isFalse();
     }
 
-    @Test
-    void noTimeoutsAreToleratedForTwiceTheFloodsTime() {
-        run(7000, 20_000, 1000, 75, 0);
-        assertThat(target.toleratedLateShare()).isZero();
-
-        run(2000, 20_000, 1000, 75, 0);
-        assertThat(target.toleratedLateShare()).isPositive();
-    }
-
-    @Test
-    void someAreOnceOnlyTheUsualRateIsLeft() {
-        run(2000, 11_000, 1000, 90, 0);
-
-        assertThat(overload.isShedding()).isTrue();
-        assertThat(target.toleratedLateShare()).isPositive();
-    }
-
     private void run(int millis, int answeredPerSecond, int shedPerSecond, int latencyMillis, int overdue) {
         int periodsPerSecond = (int) (Nanos.seconds(1) / Admission.PERIOD_NANOS);
         int count = answeredPerSecond / periodsPerSecond;
@@ -88,7 +57,7 @@ class PacedResendsTest {
             cluster.hear(0, load, nowNanos);
             cluster.endPeriod(Admission.PERIOD_NANOS, nowNanos, true, false);
             overload.endPeriod(false, false, 1);
-            target.endPeriod(overload.isTight(), false, overload.isShedding());
+            target.endPeriod(overload.isTight(), false, overload.isShedding() && cluster.isFlooded());
         }
     }
 }
