@@ -166,7 +166,7 @@ final class WaitingRoom {
 
     /** Returns whether an overdue request is to be shed, and then counts it so. */
     private boolean sheds(Submission submission) {
-        boolean sheds = admission.isShedding() && !submission.sender.isWithinShare();
+        boolean sheds = admission.isShedding() && !submission.isExcused && !submission.sender.isWithinShare();
         admission.onShed(sheds ? submission.waiting() : 0);
         return sheds;
     }
