@@ -82,7 +82,7 @@ That is under twice the capacity, which was not measured apart. **But 11 to 16 p
 
 ## What is left
 
-Trace those timeouts, and the slow seconds after a stall. Run the hundred seeds, a flood of three times the capacity, and one beside starved nodes, since nothing has taken the place of `OwnTimeouts`.
+Those timeouts and the slow seconds after a stall [have since been traced](what-follows-an-overload.md). Run the hundred seeds, a flood of three times the capacity, and one beside starved nodes, since nothing has taken the place of `OwnTimeouts`.
 
 ## The first trial
 
