@@ -127,6 +127,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [after-a-stall-or-a-flood](after-a-stall-or-a-flood.md) | Why a stall's queue was shed, and starved nodes in a flood | Replaced by one-limit |
 | [shedding-that-ends](shedding-that-ends.md) | Why shedding fed itself on busy hosts | Replaced by one-limit |
 | [one-limit](one-limit.md) | The limit in flight, and when shedding begins | Current |
+| [what-follows-an-overload](what-follows-an-overload.md) | Why resends timed out after a flood, and how soon a stall can be over | Current |
 | [http-layer](http-layer.md) | Which thread runs a request | Current, but for the number of loops |
 | [the-way-in](the-way-in.md) | What HTTP, the front loop and the writer cost, and the JVM flags that did not pay | Current |
 | [bounding-clients](bounding-clients.md) | The memory that clients can hold | Current |
