@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
 import ringwatch.pipeline.sink.StoredTransfer;
@@ -56,12 +57,13 @@ public final class BankWork {
     /** Tells whether it has counted all before it was stopped. It counts on the query loop. */
     public CompletableFuture<Read<Boolean>> count(
             Census.Scope scope, BooleanSupplier goesOn, Consumer<Census.Item> count) {
+        Supplier<CompletableFuture<Read<List<Census.Scan>>>> first = () -> inquiries.<Long, List<Census.Scan>>ofShards(
+                ledger -> ledger.savedBefore(6),
+                oldThrough -> (moment, reads, done) -> Census.ask(
+                        reads, readers.census.firstRound(scope, oldThrough, moment), count, Read.found(done)));
+        // The overview counts what waits, and must not queue behind reports.
         return Read.after(
-                inquiries.<Long, List<Census.Scan>>ofShards(
-                        ledger -> ledger.savedBefore(6),
-                        oldThrough -> (moment, reads, done) -> Census.ask(
-                                reads, readers.census.firstRound(scope, oldThrough, moment), count, Read.found(done))),
-                round -> countOn(round, goesOn, count));
+                scope.onlyWaiting() ? first.get() : longReads.inTurn(first), round -> countOn(round, goesOn, count));
     }
 
     private CompletableFuture<Read<Boolean>> countOn(
