@@ -48,7 +48,7 @@ public final class Backup {
     private static final String ID_FILE = "id";
 
     /** A page takes two trips and four threads in turn, so fewer leave the command waiting. See journal/backups-in-s3.md. */
-    private static final int USUAL_SHARDS_AT_ONCE = 16;
+    private static final int USUAL_SHARDS_AT_ONCE = 20;
 
     private static final int FEWEST_SHARDS_AT_ONCE = 4;
 
