@@ -2,7 +2,7 @@ package ringwatch.base.wire;
 
 /**
  * A range of formats. One number covers all that a cluster stores and sends: 1 was release 0.1.0's, 2 that of build fd837d6,
- * 3 that of build 842b30a7, 4 release 0.2.0's and 5 release 0.3.0's. Every release reads all formats up to its newest.
+ * 3 that of build 842b30a7, and 4 to 6 those of releases 0.2.0 to 0.4.0. Every release reads all formats up to its newest.
  */
 public record Formats(int oldest, int newest) {
     /** Its records, which are also those of the formats before it, carry no {@link FormatTag}. */

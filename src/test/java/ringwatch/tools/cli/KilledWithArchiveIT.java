@@ -18,7 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Each entry that {@link StoredKill} left must be applied by the rules of its own format, from the log and from the archive. */
 @ParameterizedClass
-@ValueSource(strings = {"0.2.0", "0.3.0"})
+@ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
 class KilledWithArchiveIT {
     @Parameter
     String release;
@@ -40,29 +40,18 @@ class KilledWithArchiveIT {
             cluster.restart();
 
             assertAnswersAsThen(cluster);
-            assertThat(cluster.run("backup", folder.resolve("before"))
-                            .succeeded()
-                            .err())
-                    .contains("not encrypted");
-            var elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
-            for (var name : List.of("cluster.json", "admin.token")) {
-                Files.copy(cluster.folder().dir().resolve(name), elsewhere.resolve(name));
+            boolean wasPlain = Files.notExists(KeptKeys.of(folder.resolve("backup")));
+            if (wasPlain) {
+                assertTheUpgradeMakesOneKey(cluster);
             }
-            assertThat(cluster.run("upgrade", "--finish").succeeded().out()).contains("backup.key", "Keep a copy");
-            Files.copy(cluster.folder().backupKeyFile(), KeptKeys.of(folder.resolve("backup")));
-
-            cluster.spawnAlone("upgrade", "--finish", "--dir", elsewhere)
-                    .finish()
-                    .succeeded();
-            assertThat(elsewhere.resolve("backup.key")).as("a second key").doesNotExist();
-            var keyless = cluster.spawnAlone("archive", "--dir", elsewhere, folder.resolve("archive"), "--once");
-            assertThat(keyless.finish().succeeded().err()).contains("goes on unencrypted", "backup.key is missing");
 
             StoredCluster.submit(cluster, folder, "LATER,CY,MULE,5,\n");
-            assertThat(cluster.run("archive", folder.resolve("archive"), "--once")
-                            .succeeded()
-                            .err())
-                    .contains("is encrypted under the cluster's key from here on");
+            var said = cluster.run("archive", folder.resolve("archive"), "--once")
+                    .succeeded()
+                    .err();
+            assertThat(said.contains("is encrypted under the cluster's key from here on"))
+                    .as(said)
+                    .isEqualTo(wasPlain);
         }
         try (var restored = restore()) {
             assertThat(get(restored, "/v1/transfers/LATER").required("decision").asString())
@@ -76,6 +65,22 @@ class KilledWithArchiveIT {
         try (var cluster = restore()) {
             assertAnswersAsThen(cluster);
         }
+    }
+
+    private void assertTheUpgradeMakesOneKey(LocalCluster cluster) throws Exception {
+        assertThat(cluster.run("backup", folder.resolve("before")).succeeded().err())
+                .contains("not encrypted");
+        var elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+        for (var name : List.of("cluster.json", "admin.token")) {
+            Files.copy(cluster.folder().dir().resolve(name), elsewhere.resolve(name));
+        }
+        assertThat(cluster.run("upgrade", "--finish").succeeded().out()).contains("backup.key", "Keep a copy");
+        Files.copy(cluster.folder().backupKeyFile(), KeptKeys.of(folder.resolve("backup")));
+
+        cluster.spawnAlone("upgrade", "--finish", "--dir", elsewhere).finish().succeeded();
+        assertThat(elsewhere.resolve("backup.key")).as("a second key").doesNotExist();
+        var keyless = cluster.spawnAlone("archive", "--dir", elsewhere, folder.resolve("archive"), "--once");
+        assertThat(keyless.finish().succeeded().err()).contains("goes on unencrypted", "backup.key is missing");
     }
 
     private LocalCluster restore() throws Exception {

@@ -26,7 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Makes the archive that {@link StoredClusterIT} opens: a cluster that was stopped, took more events and was
- * killed, a backup of it, its tokens, some calls to send again, and what it answered just before.
+ * killed, a backup of it with its key, its tokens, some calls to send again, and what it answered just before.
  */
 final class StoredCluster {
     /** The log and the ledger name their members' addresses, so these stay. Hardly anything else listens there. */
@@ -59,7 +59,11 @@ final class StoredCluster {
             "/v1/transfers/N1/file",
             "/v1/transfers/N3/file",
             "/v1/transfers/north:B1",
-            "/v1/neighbours?kind=account&id=MULE");
+            "/v1/neighbours?kind=account&id=MULE",
+            "/v1/accounts/FB",
+            "/v1/accounts/TREASURY",
+            "/v1/transfers/PT3/file",
+            "/v1/waiting?bank=north");
 
     private final LocalCluster cluster;
     private final Path folder;
@@ -79,7 +83,16 @@ final class StoredCluster {
                 var cluster = new LocalCluster(folder, 5)) {
             new StoredCluster(cluster, folder).make();
         }
-        pack(folder, Path.of(args[0]), "cluster", "backup", "data-set", "tokens.json", "answers.json", "calls.json");
+        pack(
+                folder,
+                Path.of(args[0]),
+                "cluster",
+                "backup",
+                "backup.key",
+                "data-set",
+                "tokens.json",
+                "answers.json",
+                "calls.json");
         FileUtils.deleteFully(folder);
     }
 
@@ -148,11 +161,13 @@ final class StoredCluster {
         closeWeakRing();
         tellOutcomes("1");
         post("/v1/transfers/F1/report", "{'why':'A scam'}");
+        phaseInReasons();
         cluster.run("down").succeeded();
         cluster.restart();
         post("/v1/accounts", "{'account':'LATE','customer':'late'}");
         importLateRows();
         tellOutcomes("2");
+        submit(cluster, folder, "RP2,EVE,FB,20,\n");
         submit(cluster, folder, "O3,OC,OD,900,2026-06-03T09:00:00\nN3,ANN,MULE,7,\n");
         sendWhatMayComeAgain("P2", "N3", "b");
         cluster.run("backup", folder.resolve("backup")).succeeded();
@@ -210,6 +225,8 @@ final class StoredCluster {
                 "/v1/transfers/" + uetr + "/outcome",
                 "application/json",
                 "{\"outcome\":\"returned\",\"id\":\"R\",\"amount\":3}");
+        post("/v1/transfers/" + uetr + "/outcome", "{'outcome':'returned','id':'R2','amount':1}");
+        post("/v1/transfers/" + uetr + "/outcome", "{'outcome':'return_rejected','id':'R2'}");
     }
 
     private void setUpTheHub() {
@@ -223,6 +240,24 @@ final class StoredCluster {
                 .call(Call.delete("/v1/tokens/" + tokens.at("/revoked/id").asString()))
                 .join()
                 .orThrow();
+    }
+
+    /** What format 6 brought: rules that are no number, three reasons, a flag and two roles. */
+    private void phaseInReasons() throws IOException, InterruptedException {
+        post("/v1/rules", """
+                {'actions':{'pass_through':'watch'},'min_amounts':{'near_mule':'2'},
+                 'banks':{'north':{'actions':{'reported':'hold'}}},'banks_resolve':['review'],'duplicate_codes':['X1'],
+                 'field_names':{'memo':null},'account_patterns':{'COBADEFF':['####']}}""");
+        post("/v1/flags", "{'subject':'TREASURY','flag':'trusted'}");
+        tokens.set("switch", post("/v1/tokens", "{'role':'switch','name':'gateway'}"));
+        tokens.set("archiver", post("/v1/tokens", "{'role':'archiver','name':'off-site'}"));
+        submit(cluster, folder, """
+                FM1,MULE,SHOP,30,
+                north:RP1,EVE,FB,20,
+                PT1,PA,PASS,2000,2026-06-01T09:00:00
+                PT2,PB,PASS,2000,2026-06-01T10:00:00
+                PT3,PASS,FAR,3900,2026-06-01T11:00:00
+                """);
     }
 
     private void catchFraud() throws IOException, InterruptedException {

@@ -22,7 +22,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** What was stored in each format must keep opening. A failure here asks for a migration, not for a new archive. */
 abstract class StoredClusterStory {
-    private static final Set<String> WITH_WEAK_ALERTS = Set.of("0.2.0", "0.3.0");
+    private static final Set<String> WITH_WEAK_ALERTS = Set.of("0.2.0", "0.3.0", "0.4.0");
+    private static final List<String> OF_FURTHER_REASONS =
+            List.of("FM1/from_mule", "north:RP1/reported", "RP2/reported", "PT3/pass_through");
     private static final String STRONG_RING_THEN =
             "Strong, because at most one of its accounts had more than 5 other transfers"
                     + " of half that size or more between its two legs, and then those are within an hour.";
@@ -59,20 +61,14 @@ abstract class StoredClusterStory {
     }
 
     @Test
-    void itsBackupRestores() throws Exception {
+    void itsBackupRestoresAndSoDoesTheRestoredClustersWithNoSecondUpgrade() throws Exception {
+        var second = folder.resolve("second-backup");
         try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
             assertAnswersAsThen(cluster);
+            cluster.run("backup", second).succeeded();
             assertThat(as("bank", cluster, "/v1/transfers/B1").status()).isEqualTo(401);
             cluster.run("token enable", "--all").succeeded();
             assertGoesOn(cluster);
-        }
-    }
-
-    @Test
-    void theBackupOfItsRestoredClusterRestoresWithNoSecondUpgrade() throws Exception {
-        var second = folder.resolve("second-backup");
-        try (var cluster = LocalCluster.up(folder.resolve("restored"), 5, "--restore", folder.resolve("backup"))) {
-            cluster.run("backup", second).succeeded();
         }
         try (var cluster = LocalCluster.up(folder.resolve("restored-again"), 5, "--restore", second)) {
             for (int node = 0; node < 5; node++) {
@@ -111,6 +107,11 @@ abstract class StoredClusterStory {
             if (((ObjectNode) then).remove("seen") != null) {
                 assertThat(now.required("seen").stringValue()).as(path).isNotEmpty();
             }
+            // A restored cluster adds its mark to this cursor.
+            if (path.startsWith("/v1/waiting")) {
+                assertThat(now.required("next").asString())
+                        .startsWith(((ObjectNode) then).remove("next").asString());
+            }
             then.findParents("why_strength").stream()
                     .filter(alert -> alert.required("why_strength").asString().equals(STRONG_RING_THEN))
                     .forEach(alert -> ((ObjectNode) alert).put("why_strength", STRONG_RING_NOW));
@@ -126,6 +127,9 @@ abstract class StoredClusterStory {
         var alerts = new ArrayList<>(List.of("R3/ring", "N1/mule", "N2/near_mule", "F2/high_risk_flow", "N3/mule"));
         if (WITH_WEAK_ALERTS.contains(format)) {
             alerts.addAll(List.of("W3/ring", "F1/report"));
+        }
+        if (format.equals("0.4.0")) {
+            alerts.addAll(OF_FURTHER_REASONS);
         }
         return alerts;
     }

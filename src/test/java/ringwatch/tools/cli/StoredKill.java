@@ -18,8 +18,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Makes the archives {@code VERSION-killed}, when it is run among that release's own tests: a killed cluster, a backup from its
- * beginning, the archive that continues the backup, and what the cluster answered last. Only the log and the archive have the story,
- * much of which formats 4 and 5 apply differently.
+ * beginning and its key, the archive that continues the backup, and what the cluster answered last. Only the log and the archive have the story,
+ * much of which each format applies in its own way.
  */
 final class StoredKill {
     private static final int NODES = 5;
@@ -33,7 +33,9 @@ final class StoredKill {
             "/v1/rules",
             "/v1/retention",
             "/v1/accounts/MULE",
-            "/v1/transfers/H1");
+            "/v1/transfers/H1",
+            "/v1/transfers/BIG1",
+            "/v1/transfers/BIG2");
 
     private final LocalCluster cluster;
     private final Path folder;
@@ -50,7 +52,7 @@ final class StoredKill {
                 var cluster = new LocalCluster(folder, NODES)) {
             new StoredKill(cluster, folder).make();
         }
-        StoredCluster.pack(folder, Path.of(args[0]), "cluster", "backup", "archive", "answers.json");
+        StoredCluster.pack(folder, Path.of(args[0]), "cluster", "backup", "backup.key", "archive", "answers.json");
         FileUtils.deleteFully(folder);
     }
 
@@ -75,6 +77,7 @@ final class StoredKill {
         long taken = checkpoint.lastModified();
         loosenUnderSecondApprovals();
         closeRings("A");
+        askForReleases();
         int leader = cluster.leader();
         cluster.kill(leader);
         closeRings("B");
@@ -114,13 +117,39 @@ final class StoredKill {
         post("/v1/flags", "{'subject':'MULE','flag':'mule','remove':true}");
     }
 
-    private void closeRings(String prefix) throws IOException, InterruptedException {
+    /** Since format 6 a withdrawal stays on the record, an outcome ends a request, and a report counts against its payee. */
+    private void askForReleases() {
+        submit("BIG1,CY,MULE,20000,\nBIG2,DI,MULE,20000,\n");
+        var release = "{'action':'release','why':'Her son'}";
+        var request = post("/v1/transfers/BIG1/actions", release).required("id").asString();
+        post("/v1/approvals/" + request, "{'approve':false}");
+        post("/v1/transfers/BIG2/actions", release);
+        post("/v1/transfers/BIG2/outcome", "{'outcome':'rejected'}");
+        post("/v1/transfers/AF1/report", "{'why':'A scam'}");
+    }
+
+    private void closeRings(String prefix) {
         var rings = IntStream.range(0, 18)
                 .mapToObj(leg -> "#%d,#%d,#%d,100,2026-06-01T09:00:0%d\n"
                         .formatted(leg, leg, leg % 3 == 2 ? leg - 2 : leg + 1, leg % 3))
                 .collect(Collectors.joining());
         var others = "#N1,#ANN,MULE,5,\n#N2,#BOB,KIN,5,\n#F1,#FA,#FB,500,\n#F2,#FB,FAR,450,\n";
-        StoredCluster.submit(cluster, folder, (rings + others).replace("#", prefix));
+        submit((rings + others).replace("#", prefix));
+    }
+
+    /** No command is started, since the story must end before the next checkpoint. */
+    private void submit(String rows) {
+        var fields = List.of("id", "payer", "payee", "amount", "time");
+        for (var row : rows.lines().toList()) {
+            var cells = row.split(",", 0);
+            var transfer = JsonMapper.shared().createObjectNode();
+            IntStream.range(0, cells.length).forEach(i -> transfer.put(fields.get(i), cells[i]));
+            cluster.client()
+                    .submit(JsonMapper.shared().writeValueAsBytes(transfer))
+                    .join()
+                    .orThrow();
+        }
+        cluster.awaitChecks();
     }
 
     private JsonNode post(String path, String json) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -22,11 +23,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Each release in turn ran one cluster, added to it, and exported it all to a schema and a prefix of its own. The archive has
- * {@code pg_dump}'s copy of each schema, the committed records of each prefix, and the cluster's last backup.
+ * {@code pg_dump}'s copy of each schema, the committed records of each prefix, and the cluster's last backup. Later releases have
+ * archives of their own, which {@link StoredExports} made from that backup.
  */
 @Timeout(600)
 class EarlierExportsIT {
-    static final List<String> PLACES = List.of("of_1812168", "of_fd837d6", "of_842b30a7");
+    static final List<String> PLACES = List.of("of_1812168", "of_fd837d6", "of_842b30a7", "of_0_3_0", "of_0_4_0");
 
     @TempDir
     static Path folder;
@@ -42,9 +44,9 @@ class EarlierExportsIT {
 
     @BeforeAll
     static void restoreAndAddWeakFindings() throws Exception {
-        var tar = new ProcessBuilder(
-                "tar", "--no-same-owner", "-xzf", "src/test/resources/stored/exports.tar.gz", "-C", folder.toString());
-        assertThat(tar.start().waitFor()).isZero();
+        for (var name : List.of("exports", "0.3.0-exports", "0.4.0-exports")) {
+            unpack(name, folder);
+        }
         kafka = new KafkaStore(folder.resolve("kafka"));
         postgres = new PostgresStore();
         cluster = LocalCluster.up(folder, 5, "--restore", folder.resolve("backup"));
@@ -91,18 +93,7 @@ class EarlierExportsIT {
     @ParameterizedTest
     @FieldSource("PLACES")
     void topicsKeepTheirRecordsAndGetEachFurtherOneOnce(String place) throws Exception {
-        try (var admin = kafka.admin()) {
-            var bookmarks =
-                    new NewTopic(place + ".bookmark", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
-            admin.createTopics(List.of(bookmarks)).all().get();
-        }
-        for (var line : Files.readAllLines(folder.resolve(place + ".jsonl"))) {
-            var record = JsonMapper.shared().readTree(line);
-            kafka.put(
-                    record.required("topic").asString(),
-                    record.required("key").asString(),
-                    record.required("value").asString());
-        }
+        fillTopics(place);
 
         exportOnce(kafka, place);
 
@@ -118,6 +109,42 @@ class EarlierExportsIT {
         cluster.run("export kafka", "--brokers", kafka.address, "--prefix", place, "--once", "--with=outcomes")
                 .succeeded();
         kafka.assertHolds(List.of(Feed.OUTCOMES), place, cluster);
+    }
+
+    /** A bookmark names its topics' ids, which only Kafka can give. So it comes last, with the new ones. */
+    private static void fillTopics(String place) throws Exception {
+        var bookmarks = place + ".bookmark";
+        var records = Files.readAllLines(folder.resolve(place + ".jsonl")).stream()
+                .map(JsonMapper.shared()::readTree)
+                .sorted(Comparator.comparing(
+                        record -> record.required("topic").asString().equals(bookmarks)))
+                .toList();
+        try (var admin = kafka.admin()) {
+            var compacted = new NewTopic(bookmarks, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+            admin.createTopics(List.of(compacted)).all().get();
+            for (var record : records) {
+                var value = record.required("value").asString();
+                for (var extent : JsonMapper.shared().readTree(value).path("extents")) {
+                    var topic = extent.required("topic").asString();
+                    var made = admin.describeTopics(List.of(topic))
+                            .allTopicNames()
+                            .get()
+                            .get(topic);
+                    value = value.replace(
+                            extent.required("id").asString(), made.topicId().toString());
+                }
+                kafka.put(
+                        record.required("topic").asString(),
+                        record.required("key").asString(),
+                        value);
+            }
+        }
+    }
+
+    static void unpack(String name, Path into) throws Exception {
+        var archive = "src/test/resources/stored/" + name + ".tar.gz";
+        var tar = new ProcessBuilder("tar", "--no-same-owner", "-xzf", archive, "-C", into.toString());
+        assertThat(tar.start().waitFor()).isZero();
     }
 
     private static List<ObjectNode> commonPartOf(List<JsonNode> items) {

@@ -95,6 +95,23 @@ public final class LocalPostgres implements AutoCloseable {
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     }
 
+    /** The statements that make a schema again. */
+    String dump(String schema) throws IOException, InterruptedException {
+        var options = List.of("--inserts", "--no-owner", "-n", schema, "-f", "dump");
+        var target = "host=127.0.0.1 port=%d user=ringwatch password=%s dbname=postgres".formatted(port, password);
+        var program = programs.resolve("initdb").toRealPath().resolveSibling("pg_dump");
+        if (run(
+                                program.toString(),
+                                Stream.concat(options.stream(), Stream.of(target))
+                                        .toList())
+                        .waitFor()
+                != 0) {
+            throw new IOException("pg_dump failed: " + Files.readString(log));
+        }
+        // Only psql knows the commands that begin with a backslash.
+        return Files.readString(folder.resolve("dump")).replaceAll("(?m)^(\\\\|--).*\n", "");
+    }
+
     Path passwordFile() {
         return folder.resolve("password");
     }
