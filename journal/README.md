@@ -41,7 +41,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [certificates](certificates.md) | New certificates without a restart | Current |
 | [rolling-upgrades](rolling-upgrades.md) | The format in force, and testing against a release that does not exist | Current |
 | [leaving-format-4](leaving-format-4.md) | No node serves in format 4, and old logs still replay | Current |
-| [format-6](format-6.md) | What format 6 holds, and what is planned for it | Current |
+| [format-6](format-6.md) | What format 6 holds, and what pins it | Current |
 | [switches-without-defaults](switches-without-defaults.md) | An omitted event or reason does not compile | Current |
 | [losses-in-the-ledger](losses-in-the-ledger.md) | Only the ledger lifts the rule of sites | Current |
 | [giving-up-a-log](giving-up-a-log.md) | Whom a member waits for before it gives up its log | Current |

@@ -1,6 +1,6 @@
 # Format 6: a register
 
-Release 0.4.0 brings one format for all that it adds. It is not pinned until the release, so its layouts may still change.
+Release 0.4.0 brings one format for all that it adds. It is pinned, so its layouts no longer change.
 Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, and each item below must be blank or unused.
 
 ## What it holds
@@ -40,12 +40,6 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 | `Action.Verb.TRUST` and `DISTRUST` | Trusting an account past a note | `ActionRoutes` |
 | `Alert.arrivals` | Telling the banks where reported money rests | `OutcomeRequest` |
 
-## What is planned for it
-
-| Work | Needs | Mind |
-| --- | --- | --- |
-| Faster questions | New message ids | `Mesh` trims components, but sends any kind, and does not look into packed bytes |
-
 ## How an addition is checked
 
 - `PinnedFormatsTest`: the bytes of formats 3 to 5 are unchanged.
@@ -53,3 +47,19 @@ Until `upgrade --finish`, the cluster runs in format 5 beside nodes of 0.3.0, an
 - `LastReleaseIT`: real nodes of both releases agree.
 
 None of them sees a new field inside packed bytes that no story sends, or a node that answers a question by a newer rule. Those were read for.
+
+## What holds later releases to it
+
+| File in `src/test/resources` | Has |
+| --- | --- |
+| `formats/6.txt` | Every record's layout |
+| `stored/0.4.0.tar.gz` | A cluster and its encrypted backup, with rules that are no number, the three new reasons, a trusted account, a bank's queue and a rejected return |
+| `stored/0.4.0-killed.tar.gz` | A log and an encrypted archive, with a withdrawn request, an outcome that ends one, and a report |
+| `stored/0.4.0-exports.tar.gz` | A schema and topics. Those of 0.3.0 had not been stored, and were made now with that release |
+
+They take 0.8 MB. Their tests start six more clusters, and merging the two tests of a stored backup saves seven.
+
+No stored file has six seats, a released timeout, a branch's numbering, a bridge's topics or an archive in a bucket, and no log was recorded for `RecordedLogsTest`. Only their layouts are pinned.
+`LastRelease` stays 0.3.0 until there is a format 7, since that is the release which today's nodes must run beside.
+
+The first try failed in three ways, all in the tests. A restored cluster marks a queue's cursor, and gives the former `admin.token` an id. And a Kafka bookmark names its topics' ids, so the exporter rightly refused topics that the test had filled anew.
