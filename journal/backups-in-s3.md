@@ -44,3 +44,37 @@ Single runs on a busy machine, with 9 million events, gave each step's processor
 | Each page is stored as its node sent it, and the next is fetched meanwhile | 28 and 29 |
 
 We had guessed that decoding and encoding each fact was half of what remained. It was not. A frame for each page in the place of one stream, and more threads to receive, were not measured by themselves.
+
+## More pages, at the nodes' pace
+
+A page goes to any node, through a barrier in the log, to the background loop of a copy, back to a query loop and a worker, and out. That is about 40 ms, of which the nodes work for a fraction.
+For a backup of 1.25 GB their five background loops worked for 14 to 16 s in all, however many pages were under way. So five nodes could give it in 3 s.
+
+| Pages under way, in single runs on a busy machine, with the nodes still warming | 4 | 10 | 20 |
+| --- | --- | --- | --- |
+| Seconds | 57, 39 | 28 | 15 |
+
+| Option | Outcome |
+| --- | --- |
+| Only raise the number | Not kept. Nothing would then spare live traffic, or bound the unpacked pages on one node's heap |
+| Skip the barrier once a node's ledger has reached the backup's | Not built. More pages hide that trip, and need no new argument for why a page is whole |
+| Many pages, and each node reads four at once, at the pace of a rebuild | Chosen. `CopyPace` already watches how long checks stay owed. The backup has an instance of its own, so that it takes no turn from a rebuild |
+
+The command asks for fewer if its own heap is under 1 GiB, since each shard may hold a part for S3.
+
+### With sixteen pages
+
+`RATE=8000 bench/backup ./ringwatch DIR 0.008 8-31 0-7 0-1` ran 0.3.0 and `8ef68759` in turns on 32 AMD EPYC cores, with 15 to 17 million events. The host took cores from the machine in the new build's second run, and less in both third runs.
+
+| | 0.3.0 | Sixteen pages | Times as fast |
+| --- | --- | --- | --- |
+| Idle cluster, two cores: seconds | 55, 59, 83 | 16, 24, 24 | 3.4, 2.5, 3.4 |
+| Idle cluster, eight cores | 35, 38, 49 | 13, 18, 17 | 2.7, 2.2, 2.9 |
+| Beside 8,000 transfers a second, eight cores | 42, 46, 56 | 17, 32, 21 | 2.5, 1.4, 2.7 |
+| The median second's p99 before it, in ms | 37, 36, 40 | 36, 45, 40 | |
+| And during it | 38, 38, 42 | 40, 54, 46 | |
+| The worst second's during it | 39, 67, 53 | 45, 109, 56 | |
+| Timeouts before; during | 0, 1, 0; 0, 0, 1 | 0, 1, 1; 0, 3, 1 | |
+
+Nothing was refused, and no checked answer was wrong. A faster backup costs live traffic more while it lasts: 4 to 9 ms of the p99, against 1 to 2.5. That is about what the pace allows before it halves.
+In the run that lost cores, the backup took twice as long, which is the pace at work or the host. We did not tell them apart, and did not measure more pages without the pace.
