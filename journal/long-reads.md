@@ -34,6 +34,10 @@ Five nodes with heaps of 1 GiB shared six cores with other work, on a machine at
 
 Those runs were before the turns. With them, and 20 reports at once on one node, twelve reads of the feed took 0.18 to 0.6 s. After all 20 hung up, the loop was idle within 12 s. The console showed the day after 58 s.
 
+**We had left a report's first round out of the turns.** With 60,000 stops and 100 reports at once, a read of the feed got 503 after 8 s. With that round in turn, on four cores, the slowest took 2.9 s. Each was tried once.
+
 ## What is left
+
+The first round of `/v1/waiting/total` takes no turn, so that the overview does not queue behind reports. A hundred of those at once still got a feed 503. Reads need shares by token, as transfers have.
 
 Both still cost what they read. A week at peak gets 400 on so small a cluster, and a bank with months of resolved stops needs several calls after a start.
