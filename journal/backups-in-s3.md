@@ -18,7 +18,7 @@ All this has met only SeaweedFS.
 
 ## Speed
 
-The aim was three times as fast on the same cores. **The command needs a quarter of the processor time, but was only 2.6 times as fast on two cores, and 1.5 times on eight.**
+The aim was three times as fast on the same cores. **At first the command needed a quarter of the processor time, but was only 2.6 times as fast on two cores, and 1.5 times on eight.**
 
 Five nodes had 24 cores of an otherwise idle machine with 32 AMD EPYC cores, and 37 million events (`--seed 7 --scale 0.02`). Old and new ran in turns, three times each. The times include reading back. `bench/backup` ran the rows for two cores, just after the same nodes had served those for eight.
 
@@ -78,3 +78,8 @@ The command asks for fewer if its own heap is under 1 GiB, since each shard may 
 
 Nothing was refused, and no checked answer was wrong. A faster backup costs live traffic more while it lasts: 4 to 9 ms of the p99, against 1 to 2.5. That is about what the pace allows before it halves.
 In the run that lost cores, the backup took twice as long, which is the pace at work or the host. We did not tell them apart, and did not measure more pages without the pace.
+
+### With twenty
+
+**Sixteen pages missed the aim on eight cores,** where the command still used only three. The release asks for twenty, which is what five nodes read at once, and takes 60 shards in three waves in place of four.
+By that count eight cores would be about three times as fast as 0.3.0. **That has not been measured,** and neither has a backup at full size or to S3. Next would be to skip the barrier, and to ask for a shard's empty tables together: even an empty cluster takes one page for each table of each shard.
