@@ -94,6 +94,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [edges-beyond-memory](edges-beyond-memory.md) | A summary and a cache of blocks, over unchanged files | Current |
 | [fact-storage](fact-storage.md) | RocksDB's settings | Current for ids and reference data |
 | [the-writers-cost](the-writers-cost.md) | What storing a live transfer costs | Current |
+| [one-machine-at-0.4.0](one-machine-at-0.4.0.md) | Three builds through every way in, ten minutes at 45,000 a second, and flags | 0.4.0 |
 | [the-filter-of-ids](the-filter-of-ids.md) | How a restarted node gets its filter of ids back | Current |
 | [packs](packs.md) | Many facts under one key of RocksDB | Replaced by the next |
 | [plain-files](plain-files.md) | Transfers and rows in appended files, and reads that may wait | Current |

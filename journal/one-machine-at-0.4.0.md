@@ -34,3 +34,33 @@ Rates are measured for 10 s, and pacs.008 for 5. No approval was searched again.
 The bold runs missed, with 331,583 refusals for `396b2e0` and 5,171 for `13e33dce`. No plant got a wrong answer.
 
 **On one machine 0.4.0 is no faster than 0.3.0, and by the medians takes a fifth more processor time at 50,000 a second.** Only `submit` is quicker. It runs more checks. These clusters were also about two minutes old, so their compilers count. We did not profile the difference.
+
+## Ten minutes
+
+`13e33dce` loaded scale 0.05 from the new seed 92861 in 178 s, and was restarted. It then ran `bench --banks --rate 45000 --warm-up 60 --approvals 10` once. **It sustained 45,000 a second. The target of 80,000 is missed.**
+
+| p50 ms | p99 ms | Timeouts | Refused | Slowest alert | Cores, with the client | Taken by the host |
+| ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 37 | 68 | 0.002% | 0 | 0.7 s | About 19 | 0.05 of a core |
+
+No answer was wrong among 109,437 plants, the evidence of 4,769 alerts, 10 approvals that were searched again (9 exhaustively), and 199 that were judged for `pass_through`.
+We had time for one run, and chose 45,000 since 50,000 had missed once above. So **45,000 is not shown to be the highest**, and 0.2.0's 50,000 was not tried again.
+
+## The Kafka bridge
+
+**30,000 a second is not shown.** `BridgeBenchmark` gave no result with five real nodes at scale 0.001: not within 160 s at 30,000 a second, nor within 85 s at 10,000, 20,000 or 30,000. It sends for 45 s.
+The machine was mostly idle, nothing printed an error, and the nodes' edges had hardly grown. We do not know whether the bridge or the benchmark is at fault.
+
+## Flags, and checkpoints
+
+`bench/ramp 7741 0.003 100000 100` ran twice for each setting, in turns, on a build just before `13e33dce`. **We kept nothing.**
+
+| Setting | Knee, thousands a second | At 49,000, µs: all; the optimising compiler | In time in the 6 s after the fall's first, thousands a second | Taken by the host over the run, core-seconds |
+| --- | --- | --- | --- | --- |
+| As it is | 57.4, 61.1 | 385, 364; 43, 30 | 19, 48 | 14, 70 |
+| `-XX:Tier3DelayOn=100000` | 59.0, 63.8 | 351, 337; 20, 23 | 47, 56 | 11, 3 |
+| Checkpoints ten times as rare | 52.3, 48.4 | 386, 385; 41, 47 | 23, 23 | 55, 19 |
+
+- **The flag is the next thing to try.** The compilers took less under load, and the falls were shallower. But the knees overlap, its runs had the quietest host, and we did not time a cold step or a machine of four cores.
+- Without checkpoints the cluster fell too, so a fall does not need them. But the host took 2 to 5 cores in the second before both of those falls. So we still cannot say whether checkpoints set the knee on a quiet host.
+- An earlier series also tried a touched heap, less inlining, four check loops and the parallel collector. Its host took 4 to 7 cores throughout, and the unchanged build's knees were 36,600 and 6,500. It shows nothing.

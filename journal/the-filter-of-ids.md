@@ -31,3 +31,7 @@ Five real nodes took 30,000 transfers, were restarted, and were sent them again 
 
 `FactBenchmark FOLDER 30` ran once on four cores of a very busy machine, with 114 files that an import had left. A new id took 26 µs before the recall and 1.1 after it. The recall took 0.7 µs for each stored id.
 At that price a full-size node's 150 million ids take 105 s of work, spread over 35 minutes. **We have not run it at full size.**
+It may take longer: with 45 million ids each, no node had finished after the eleven minutes of [a run at 45,000 a second](one-machine-at-0.4.0.md#ten-minutes). That run passed.
+
+Five real nodes at scale 0.002 were restarted in turns without and with the change, and took 1,500 transfers a second for 20 s. The writers took 115, 136 and 159 µs a transfer without it, and 98, 116 and 146 with it.
+Each pair gained 13 to 20, but the ranges overlap. The nodes had four cores of a very busy machine and no optimising compiler, all runs missed for timeouts, and some filters were not yet whole.
