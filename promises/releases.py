@@ -15,8 +15,9 @@ def stops(alert: Json) -> bool:
 
 
 def _releases(history: History) -> list[Json]:
-    """All resolutions but the desk's."""
+    """All resolutions but the desk's and the banks' own."""
     own = (item for item in history.resolutions.items if item["id"].startswith(history.record.prefix))
+    own = (item for item in own if not item["id"].startswith(f"{item.get('by')}:"))
     return [item for item in own if not item.get("by", "").endswith(DESK)]
 
 
