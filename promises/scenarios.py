@@ -273,6 +273,9 @@ def replace_two_more(scene: Scene) -> Iterator[None]:
 def go_on_without(scene: Scene, dead: int, ahead_seconds: float) -> Iterator[None]:
     """The first victims die ahead of the others, and stay dead until the cluster has served without them."""
     machines, first, others = scene.machines, scene.victims[:dead], scene.victims[dead:]
+    machines.wait(
+        "six members", 60, lambda: sum(bool(machines.ask(n, "/v1/status").get("seated")) for n in machines.nodes) == 6
+    )
     machines.kill(*first)
     time.sleep(ahead_seconds)
     machines.kill(*others)
