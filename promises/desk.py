@@ -94,11 +94,8 @@ class Desk:
             await stage.flag(payer, "mule")
 
         rivals = self._rng.choice([[], ["reject"], ["flag"], ["flag"], ["reject", "flag"]])
-        by_bank = stage.bank.name and self._rng.random() < 0.7
         await asyncio.gather(
-            self._insist(stage.bank.wire, f"/v1/transfers/{quote(paid['id'])}/actions", {"action": "release"})
-            if by_bank
-            else self._act(self._ana, path, "release"),
+            self._act(self._ana, path, "release"),
             *(flag() if rival == "flag" else self._act(self._bob, path, rival) for rival in rivals),
         )
 
@@ -137,7 +134,6 @@ class Desk:
             "banks": banks,
             "large_ring": rng.choice(["500.00", None]),
             "release_clean_timeouts": True,
-            "banks_resolve": ["hold", "review"],
         }
         seen = (await self._insist(self._admin, "/v1/rules"))[-1].told
         return (await self._admin.call(self._node(), "/v1/rules", json.dumps(rules), after=seen)).status

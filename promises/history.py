@@ -218,7 +218,7 @@ class History:
         route = urlsplit(call.path).path.split("/")[2:]
         if call.sender.endswith((STAFF, FRESH, REVOKED, STALE)):
             return
-        if call.sender.endswith(DESK) or route[2:] in (["report"], ["actions"]):
+        if call.sender.endswith(DESK) or route[2:] == ["report"]:
             self._sort_deed(call, route)
         elif call.sent and call.status not in (NOT_SENT, 429):
             for sent, answer in zip(_lines(call.sent), answers(call), strict=False):
@@ -241,13 +241,13 @@ class History:
     def _sort_deed(self, call: Call, route: list[str]) -> None:
         if not call.sent or call.status in (NOT_SENT, 429, 503):
             return
-        bank = "" if call.sender.endswith(DESK) else f"{call.sender}:"
         if route == ["rules"]:
             self.rule_changes.append(call)
         elif route[2] == "report":
+            bank = "" if call.sender.endswith(DESK) else f"{call.sender}:"
             self.reports.setdefault(bank + unquote(route[1]), []).append(call)
         else:
-            self.actions.setdefault((route[0], bank + unquote(route[1])), []).append(call)
+            self.actions.setdefault((route[0], unquote(route[1])), []).append(call)
 
 
 def _as_the_hub_knows(line: Json, bank: str) -> Json:

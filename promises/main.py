@@ -47,9 +47,6 @@ PLANS = {
     "upkeep": [Plan(5, parts.PLAN)],
     "five": [Plan(5, scenarios.FIVE + broker.FAULTS, extras=["wide", "kafka"])],
     "nine": [Plan(9, scenarios.NINE + broker.FAULTS[:1], sites=3, extras=["wide", "kafka"])],
-    "double": [Plan(9, scenarios.CONTROL + scenarios.DOUBLE, sites=3, extras=["wide", "kafka"])],
-    "power": [Plan(6, scenarios.DOUBLE[2:], sites=3)],
-    "control": [Plan(5, scenarios.CONTROL, extras=["wide", "kafka"])],
     "memory": [Plan(5, memory.FAULTS, extras=["wide", "memory"])],
     "upgrade": [Plan(5, upgrade.FAULTS, extras=["wide", "upgrade"])],
 }

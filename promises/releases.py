@@ -15,9 +15,8 @@ def stops(alert: Json) -> bool:
 
 
 def _releases(history: History) -> list[Json]:
-    """All resolutions but the desk's and the banks' own."""
+    """All resolutions but the desk's."""
     own = (item for item in history.resolutions.items if item["id"].startswith(history.record.prefix))
-    own = (item for item in own if not item["id"].startswith(f"{item.get('by')}:"))
     return [item for item in own if not item.get("by", "").endswith(DESK)]
 
 

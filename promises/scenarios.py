@@ -270,31 +270,6 @@ def replace_two_more(scene: Scene) -> Iterator[None]:
     machines.start(away, *others)
 
 
-def go_on_without(scene: Scene, dead: int, ahead_seconds: float) -> Iterator[None]:
-    """The first victims die ahead of the others, and stay dead until the cluster has served without them."""
-    machines, first, others = scene.machines, scene.victims[:dead], scene.victims[dead:]
-    machines.wait(
-        "six members", 60, lambda: sum(bool(machines.ask(n, "/v1/status").get("seated")) for n in machines.nodes) == 6
-    )
-    machines.kill(*first)
-    time.sleep(ahead_seconds)
-    machines.kill(*others)
-    yield
-    begun = time.monotonic()
-    machines.start(*others)
-    try:
-        machines.wait_until_ready()
-        ready = time.monotonic()
-        print(f"Without {first}, all were ready after {ready - begun:.1f} s, at {ready:.3f}", flush=True)
-        machines.let_pass(10)
-    finally:
-        machines.start(*first)
-
-
-def nothing(_: Scene) -> Iterator[None]:
-    yield
-
-
 def _damaged(name: str, harm: Callable[[Path, str], None], *patterns: str) -> Scenario:
     """Always the same node, since damage can lie unnoticed and three damaged disks are beyond the promise."""
     return Scenario(name, "tolerated", "last", partial(damage, harm=harm, patterns=list(patterns)), 1, may_exit=True)
@@ -414,18 +389,6 @@ NINE = [
     _swapped("the leader's site is killed, and comes back empty", "leader site", "empty empty empty"),
     SITES[4],
     _swapped("kill all; an old disk and an empty one", "leader follower all", "old empty"),
-]
-
-CONTROL = [Scenario("no fault", "tolerated", "", nothing, 45)]
-
-# For six members of the log in three sites.
-DOUBLE = [
-    Scenario(name, "outage", victims, partial(go_on_without, dead=dead, ahead_seconds=ahead))
-    for name, victims, dead, ahead in [
-        ("two members crash beside a dead one", "follower leader follower", 1, 5),
-        ("the leader's site is lost, and a member crashes", "leader site follower", 3, 0),
-        ("kill all; the leader stays dead", "leader all", 1, 0),
-    ]
 ]
 
 # For seven nodes that rebuild after 20 s.

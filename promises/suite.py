@@ -113,8 +113,7 @@ class Suite:
         # The last release lacks reasons that the lies need.
         if "upgrade" not in extras:
             self._record_calm(calm)
-            if plan[:1] != scenarios.CONTROL:
-                self._report.doctor(calm)
+            self._report.doctor(calm)
         scenarios.back_up(machines)
         machines.wait_until_ready()
         findings = ending.check(machines) if ending else iter(())
