@@ -1,7 +1,7 @@
 # Checking what 0.4.0 promises
 
 The [promise check](promise-check.md) sent no report of fraud, changed no rule, released nothing by hand and had no bridge. So several promises could be broken with every check green.
-A tester who wrote none of the product listed the promises, added what was missing, and ran it. **No run lost a transfer, changed a row, or gave a wrong decision, alert or release. Every run missed promises about time.**
+A tester who wrote none of the product listed the promises, added what was missing, and ran it. **No run lost a transfer, changed a row, or gave a wrong decision, alert or release. Every run with faults missed promises about time.** [The last runs](#the-released-code) are of the released code.
 
 ## The promises, and what judges them
 
@@ -44,7 +44,7 @@ Not judged by these runs: power loss, slow disks, wrong clocks, a limit of memor
 
 **The nodes are told their limit of memory,** and their peaks are read from `/proc`. That needs no control group.
 
-## The runs
+## The first runs
 
 Each ran once, with `--gentle`, on a virtual machine whose 32 cores had a load of 30 to 220. "Own" cores were shared only with work of low priority, but for one. "In time" counts all rows, those of floods and outages too.
 
@@ -92,3 +92,73 @@ No run had a control without faults, so these figures show neither a gain nor a 
 ## The first steps
 
 The tutorial worked as written. The guide to going live did not, from top to bottom: it suggested the tutorial's cluster, which was stopped and already had the example's ids, and the example came after the rules that stop nothing. It now begins with a new cluster and runs the example first, and its commands worked in that order.
+
+## The released code
+
+Another tester (a model) who wrote none of it ran the suites on the release archive of `13e33dce`, after the last change to the code. **Every check of safety held in every run. One staged power cut did not end by itself, and no run with faults passed all checks of time.**
+
+Each ran once, with seed 1 and the suite's defaults, so those on under 8 cores were gentle. Two or three ran at once on disjoint cores of a virtual machine with 32, whose other 10 had other work. A stray process took 15 percent of one of the cores 0 to 7.
+`upgrade` began on the sources of `6998cc44`. "In time" counts all rows, those of floods and outages too.
+
+| Suite | Nodes | Cores | Stories a second | Rows | In time | Slowest alert | Safety | Checks of time missed, of 14 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `nine` | 9 in three sites | 0-15 | 15 | 37,248 | 87.6% | 1.2 s | Held | 4 |
+| `five` | 5 | 0-10 | 15 | 45,559 | 98.4% | 1.2 s | Held | 4 |
+| `memory` | 5 | 16-21 | 6 | 24,580 | 98.8% | 0.6 s | Held | 3 |
+| `upgrade` | 5 | 16-21 | 6 | 18,876 | 99.8% | 0.6 s | Held | 2 |
+| `short --timed` | 5 | 11-21 | 15 | 63,881 | 97.5% | 1.1 s | Held | 4, so it **failed** |
+| `sites --timed` | 6 in three sites | 11-21 | 15 | 25,927 | 96.9% | 1.3 s | Held | 4, so it **failed** |
+| Double faults | 9 in three sites | 0-15 | 15 | 28,738 | 89.9% | 1.5 s | Held, but **its last fault failed** | 8 |
+| A power cut | 6 in three sites | 11-15 | 5 | 3,558 | 59.2% | 0.6 s | Held | 3 |
+
+The checks had cases to judge. `nine` and `five` together had 10,043 rows through the bridge, 201 changes of the rules, 1,496 reports, 3,956 released timeouts, and 1,716 alerts for transfers whose rows say `timeout`. Each had rows in time with each of the seven reasons.
+The highest peak in `memory` was 741 of 800 MiB. Every lie was caught in each run that tells them, which `upgrade`, the double faults and the controls do not.
+
+### Time, beside a control
+
+| No fault | Cores | Stories' p99 | Timeouts |
+| --- | --- | --- | --- |
+| Nine nodes, wide, for 45 s before the double faults | 0-15 | 108 ms | 1 of 2,676 |
+| Five nodes, wide, with Kafka, for 45 s | 0-10 | 45 ms | 0 of 2,556 |
+| Five nodes, wide and gentle, with Kafka, for 45 s | 16-21 | 90 ms | 2 of 1,100 |
+| `calm`, which passed | 11-21 | 47 ms | 0 of 2,286 |
+
+With the seconds around it, in which the clients start, the gentle control had 15 timeouts in 1,541 and a p99 of 249 ms. So the misses of `memory` and `upgrade` say little. Without `--timed` there is no beat, and a pause may be a lull of the clients. A p99 of 2 s is the bank that sends `Prefer: wait=2`.
+
+| Run | p99 over 150 ms | Timeouts over 0.1 percent | Timeouts just after a start | Others |
+| --- | --- | --- | --- | --- |
+| `nine` | Ordinary 2,020 ms, calm banks 267, flood 184, calm banks in it 248 | Ordinary 837 of 7,249, calm banks 487 of 5,336, long requests 541 of 4,103, flood 168 of 10,982, calm banks in it 10 of 322 | 1,483 of 1,936 after all were killed; 31 of 2,025 after the leader was | Not normal in 2 s: 26 of 78 late during that last fault, and 81 of 2,256 after it |
+| `five` | Flood 2,062 ms, calm banks in it 282 | Ordinary 26 of 14,123, flood 76 of 2,271, calm banks in it 3 of 324 | 17 of 501 after all were killed | Three pauses of 0.14 to 0.22 s, where 0.1 is allowed |
+| `memory` | Ordinary 171 ms | | 15 of 3,426 | A pause of 0.14 s |
+| `upgrade` | | | 24 of 1,114 after all were killed | Four pauses of 0.10 to 0.13 s |
+| `short --timed` | Flood 188 ms, calm banks in it 178 | Ordinary 10 of 9,695, flood 129 of 6,503, calm banks in it 7 of 298 | 95 of 1,833 after all were killed | A pause of 0.15 s amid hard searches |
+| `sites --timed` | Ordinary 217 ms, flood 212, calm banks in it 246 | Ordinary 8 of 4,689, flood 56 of 3,053, calm banks in it 11 of 333 | 33 of 1,251 after a site came back empty | 4 calls refused 6 s after a flood of 3 s had begun |
+| Double faults | Ordinary 2,891 ms | Ordinary 1,905 of 4,851, long requests 780 of 2,685 | 3 of 5,750, and 5 of 460 | Five checks of refusals and recovery. These and the first two columns count the failed fault's outage as ordinary time |
+| A power cut | Ordinary 328 ms, calm banks 220 | Ordinary 117 of 447, calm banks 5 of 87, long requests 75 of 120 | 971 of 2,779 | |
+
+In `nine`, 1.4 percent timed out until all nodes were killed, and 82 percent in the first 10 s of service afterwards. Then the leader was killed again, and a third timed out for 40 s more.
+
+### Promises that no suite tried
+
+The manual now also promises that six members outlast double faults, and that a bank's own release overrules nothing. The commit "promises: try double faults, banks' own releases and a control" and the next added both. The one after took them out, since they change checks that CI runs and the code was frozen.
+
+| Fault | With the dead nodes still away |
+| --- | --- |
+| Two members crash beside a dead one | Decisions paused for 9 s, and all the others were ready 21 s after their start |
+| The leader's site is lost, and a member crashes | 10 s, and 18 s |
+| All are killed just after that site's return, and the leader stays dead | **The log still waited for it after 240 s,** and went on once it was started |
+| All are killed with six members, and the leader stays dead | All the others were ready 44 s after their start |
+
+The site's loss had shrunk the log to five. Its nodes were ready again, and the log had begun to take a sixth member about 1.5 s before the kill. So the rule for five applied, as designed, but the guarantees did not say that a cluster of nine can be in that state. They do now.
+The fourth row is a new fault that first waits for six members. It ran on six nodes, and does not undo the third. While that failed run waited and recovered, `five` and the power cut were starting on the same cores.
+
+Banks released 37 of their own payments, none over an objection, and 12 more were refused as left to the hub.
+
+### What passes without being judged
+
+- A timeout's row may list any part of its findings, so only its alerts are held to the judge.
+- No guard requires that a release was refused, a timeout released or an imported row sampled. They were counted in these records instead.
+- An import that exits with 1 is not held to its list of refused rows, and the peak memory of a killed node is lost.
+- The 5 s of an alert begin at its transfer's first acknowledgement. Reports' alerts, and those of transfers that were never acknowledged, are not timed.
+
+Besides [what the first runs left out](#the-promises-and-what-judges-them), these did not judge banks' flags and lists, `/v1/report`, backups in S3, `long`, `rebuild` or `upkeep`. No timed suite had an idle machine.
