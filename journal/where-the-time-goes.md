@@ -109,7 +109,7 @@ We had meant to stop every node from applying every entry. But all that a front 
 
 ## The third question
 
-With this round's cures, does full size sustain 60,000 a second on a new seed, with approvals searched again? How soon after a restart does it carry 30,000, what do the new checks cost, and what do a stall of 2 s and a lost machine cost? Each of these is a promise about full size, so it takes 33 + 6 machines for an hour.
+With these cures, does full size sustain 60,000 a second on a new seed, with approvals searched again? How soon after a restart does it carry 30,000, what do the new checks cost, and what do a stall of 2 s and a lost machine cost? Each of these is a promise about full size, so it takes 33 + 6 machines for an hour.
 
 **It missed 60,000 a second, and gave way at 46,000.** These hosts were busy: the mean graph machine lost 0.5 to 0.8 of a core, and a third of them often lost 1 to 2.5. So these figures cannot be compared with the first table's, and **we do not know what the cures gain at full size.** We did not try the earlier build on these machines.
 
@@ -238,3 +238,71 @@ At 45,000 it either sheds or times out, and is normal again after 10 s in both w
 ## The fifth question
 
 What does the final code of this release sustain at full size, on a new seed and with approvals searched again? And what do its start, NDJSON, a stall, a lost machine, a lost site and a flood cost, and whom does it stop? These are promises about full size, so they take 33 + 6 machines for an hour.
+
+**No run was sustained. 30,000 a second missed by 207 refusals, and 40,000 by one client's p99. It gave way at 53,000.** These hosts were quiet, but some had older processors, without AVX-512. So the figures do not compare with those above.
+`1e2109dc` loaded scale 1 from seed 52963. All nodes were then restarted on `13e33dce`, the release, under the default rules. The tracing patch ran on all, and the profiler on two. The clients were patched to write down each refusal's reason, and to keep their tokens.
+Each run was made once, in this order. A p50 or p99 with a star is the median over the clients' seconds.
+
+| Run | Steal | p50; p99, ms | Timeouts | Refusals | Result |
+| --- | ---: | --- | ---: | ---: | --- |
+| 30,000 a second, reached in 10 s: the first 20 s | 0.11 | 54; 108\* | 0.27% | 0 | It began 25 s after the last node was ready, and 55 s after most were. The restart had taken 75 s |
+| The next 70 s | 0.14 | 48; 85\* | 0.048% | 0 | Under the limit, from 45 s after the last node was ready |
+| A ramp to 60,000 in 70 s: from 34,000 to 51,000 | 0.13 | 51; 95\* | 0.059% | 0 | |
+| 48 s at 60,000 | 0.15 | 100; 21,000\* | 5.5% | 1.2 million | **Miss.** It gave way at 53,000, and then decided 54,000 a second, 42,000 of them in time. We stopped it, and its answers were not checked |
+| 40,000 for ten minutes | 0.06 | 50; see below | 0.041% | 0 | **Miss** of the p99: 98.7% were in time |
+| NDJSON of 100 lines, 40,000 for 45 s | 0.14 | 96; 169 | 0.33% | 0 | **Miss.** The last run's clients were still reading evidence |
+| 30,000, and all writers held for 2 s; the 10 s from then | 0.20 | | 68,000 | 33,000 | Refusals ended within 1 s of the stall, which meets the target. **Miss** of the rest: normal after 7 s, and an alert took 5.5 s. Half of the clean timeouts were released after 4.1 s, and all after 7.7 |
+| 30,000 with `--evasive`, 120 s | 0.10 | 52; 90\* | 0.046% | 119 | The refusals were for the heap |
+| 30,000 with 7 ms between the sites, 78 s | 0.09 | 82; 118\* | 0.43% | 12 | The lead moved within its site. The last 48 s had 0.049%, with a p99 of 112\* |
+| The leader's site, with two seats, was cut off: 14 s | 0.07 | | 41,300 | 42,100 | **Miss.** Shedding began after 3 s, and lasted 8. No alert took over 2.4 s |
+| The next 20 s | 0.09 | 80; 129\* | 0.21% | 0 | |
+| The site came back: 15 s | 0.11 | | 23,000 | 71,600 | The return cost as much as the loss |
+| 30,000, reached in 10 s | 0.08 | | | 160 | We stopped it after 35 s, since refusals for the heap had reached into the measured time |
+| 30,000 for ten minutes, reached in 20 s | 0.08 | 48; 84 | 0.032% | 207 | **Miss,** by those refusals alone. Two nodes refused for the heap, each for under half a second. It took 1,481 µs a transfer |
+| A graph machine was destroyed and declared lost: 260 s | 0.10 | 50; 97 to 131 | 0.10% | 15,100 | One client began late, so the first 105 s had only 20,000 a second. All refusals came in 3 s, as the lead moved. No node ended, no edge went cold, and no alert took over 2.3 s. **18 of its 21 shards were rebuilt after 218 s. The load's slowest machine had finished none of its three after 360 s,** and we did not find out why |
+| 160,000 for 25 s from four more clients that retry for 30 s, on 32 machines | 0.07 | | 1.3% | 2.8 million | **Miss.** It decided 41,000 a second in time, or 77% of 53,000. With the resends afterwards 3% timed out, and alerts came 30 s after the first attempt. One client fell behind, and saw 70 s |
+
+**Why 40,000 missed.** One client saw a p99 of 287 ms, from its last 110 s, and one of 97. The third had only four full seconds with a p99 over 150. At the nodes the p99 was 91. So the delay lay with that client's machine or its connections, but the target counts at the client.
+We also let later clients overlap with its search of approvals, and the kernel killed one process on each machine for lack of memory. That lost a third of its checks, and two thirds of those of `--evasive`.
+
+No checked answer was wrong. Two clients of the ten minutes at 40,000 checked 64,925 plants and the evidence of 9,011 alerts. They searched 40 approvals again, 38 of them exhaustively, and judged 747 for `pass_through`.
+Two clients of the ten minutes at 30,000 checked 48,732 plants and the evidence of 9,005 alerts. The third was still searching approvals when we gave the machines back, so its checks are lost.
+
+### The third table
+
+The transfers' rows are of the ten minutes at 40,000 a second, from 31 of the 33 graph nodes. The limits and the methods are the first table's.
+
+| Phase | Took | The limit | Half had finished | 90% | The last; or the slowest 1% | Up to the 90%, the time went on | Why the last were last |
+| --- | ---: | ---: | ---: | ---: | --- | --- | --- |
+| **The load**, in seconds from its start | **1,272** | **85** | **861** | **876** | **1,271** | Computing 58%, sending 15, the disk 1, steal 2, idle 23 | Two slower machines |
+| Accounts; nine loaders | 79 | 20 | 70 | 79 | 79 | Computing 65%, sending 9, steal 1, idle 25 | Little between them |
+| Identifiers and flags | 188 | 20 | 252 | 267 | 267 | For identifiers: computing 39%, sending 19, steal 2, idle 41, waiting for the log | Six loaders' flags took 100 s or more, beside the history of the other three |
+| History | 435 | 85 | 692 | 702 | 702 | Computing 60%, sending 18, the disk 1, steal 3, idle 19 | Those six began later |
+| Merging; 33 machines | 570 | 0 | 861 | 876 | 1,271 | Computing 59%, sending 6, the disk 3, steal 1, idle 31 | Two machines applied the history at only 55 and 70% of the others' pace, with as much processor time and little steal. They caught up after 879 and 1,097 s, and merged only then. The other 31 idled for six minutes |
+| **A transfer** at the client, in ms | **50** | **17** | **50** | | **97** at the 99th, at a sound client | | |
+| At its node | 50, the mean | 15 | 47 | 66 | 91 at the 99th; 107 in the mean of that 1% | Waiting for the log 80%, for answers 9, for a batch 9, for a loop 1. Its check computes for under 1% | 47% lost most in the check, and 48% in the log |
+| The way in | 4.4 | 0 | 4.3 | 7.0 | 9; 7 | Waiting for the node's next message | |
+| Saving | 13.0 | 5.1 | 12.1 | 16.8 | 26; 24 | Two periods of the log | Not traced further |
+| Writing, by machine | 1.7 | 0.1 | 1.4 | 3.3 | 27 for the usual entry, and 307 for one in a hundred | Waiting for the writer 0.8, computing 0.9 | The load's slowest machine was last for 64% of entries. No notice waits for it |
+| Announcing, with the writing | 13.4 | 5.1 | 12.4 | 18.1 | 27; 23 | Two periods of the log | As for saving |
+| Waiting for a check loop | 0.8 | 0 | 0.3 | 1.7 | 6; 4 | Waiting for a core | |
+| The check's rounds after the notice | 6.0 | 0 | 1.6 | 18.4 | 38; 27 | Waiting for answers. The median check computes for 10 µs, and the mean one for 180 | More work: checks of over 70 ms waited for 14 answers at the median, and computed for 18 ms |
+| Recording the verdict | 12.7 | 5.1 | 11.9 | 16.4 | 25; 23 | Two periods of the log | As for saving |
+| The request and the reply | 3 | 2 | | | | The network, HTTP and the client | Not traced |
+| **Processor time** for a transfer, µs | **1,246**, and 1,840 with the tunnels | **300** | | | | Computing 27%, sending 19, sleeping and waking 5, the disk 1, steal 2, idle 45 | |
+
+So a transfer takes 3 times its limit in time and 4 in processor time, and the load 15 times.
+
+| µs for a transfer | Checks | Their sockets | Front | Writer | HTTP | Background; disk | Refilling the filter of ids | Collector | The rest |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| | 329 | 265 | 200 | 90 | 76 | 62 | 31 | 32 | 161 |
+
+### What stands in the way now
+
+| What | The measurement |
+| --- | --- |
+| Processor time, and a cliff before the cores are full | At 48,000 a second the graph machines had 2.3 of four cores busy, and timed out 0.07%. At 53,000 the first burst of timeouts set every node compiling on a whole core, and within 4 s it was shedding. Then 3.0 were busy, and threads waited for a core for longer than they ran. On other hosts a fifth of the data took 815 µs at 60,000, and passed for a minute |
+| Little room for a fault | 30,000 is 57% of that limit, and would be 85% of two thirds of it. So a site's loss or return starts shedding that lasts 8 to 12 s |
+| The heap is tight at full size on 16 GiB | 2.7 to 2.9 of its 3.9 GiB are live. G1 lets new objects fill the rest, and then fails to evacuate: 119 times on all nodes in the ten minutes at 30,000. Two of those left over 90% of the heap in use for 1.4 s, so the node refused with "Memory is nearly full". The same refusal came as seven runs began. We first blamed young garbage, which that rule does not count. **This alone kept 30,000 from being sustained.** We found it after the code was frozen. A smaller young generation or a larger heap is the first thing to try, and neither was tried |
+| The log's three trips | They are 39 of the mean transfer's 50 ms, and the check 6. So the p99 at 30,000 cannot fall to 85 ms without shorter trips |
+| A load waits for its slowest machine | 396 of 1,272 s. History does not wait for a node that falls behind, but the end of the load does |
