@@ -297,7 +297,7 @@ The bridge took about one core. 150 ms from topic to topic is not promised, and 
 
 ```sh
 mvn -q test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
-java -cp target/classes:target/test-classes:$(cat target/classpath) ringwatch.tools.export.BridgeBenchmark EMPTY_FOLDER 3000 20 DIR
+java -cp $PWD/target/classes:$PWD/target/test-classes:$(cat target/classpath) ringwatch.tools.export.BridgeBenchmark EMPTY_FOLDER 3000 20 DIR
 ```
 
 ## Other rules, in a backtest

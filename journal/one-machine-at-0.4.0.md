@@ -48,8 +48,8 @@ We had time for one run, and chose 45,000 since 50,000 had missed once above. So
 
 ## The Kafka bridge
 
-**30,000 a second is not shown.** `BridgeBenchmark` gave no result with five real nodes at scale 0.001: not within 160 s at 30,000 a second, nor within 85 s at 10,000, 20,000 or 30,000. It sends for 45 s.
-The machine was mostly idle, nothing printed an error, and the nodes' edges had hardly grown. We do not know whether the bridge or the benchmark is at fault.
+**30,000 a second with real nodes is still not measured.** Four runs of `BridgeBenchmark` hung before the bridge had started. We gave it a relative class path, and its broker runs in another folder, so that never found its classes.
+A small trial had hung the same way, and we had wrongly blamed a busy machine. In one run with the right path the host took 11 cores, and it gave no result.
 
 ## Flags, and checkpoints
 
