@@ -82,4 +82,5 @@ In the run that lost cores, the backup took twice as long, which is the pace at 
 ### With twenty
 
 **Sixteen pages missed the aim on eight cores,** where the command still used only three. The release asks for twenty, which is what five nodes read at once, and takes 60 shards in three waves in place of four.
-By that count eight cores would be about three times as fast as 0.3.0. **That has not been measured,** and neither has a backup at full size or to S3. Next would be to skip the barrier, and to ask for a shard's empty tables together: even an empty cluster takes one page for each table of each shard.
+By that count we expected eight cores to be three times as fast as 0.3.0. **We were wrong: it is 2.3 to 2.7 times.** In turns on an idle machine with no live traffic, 0.3.0 took 29.2, 29.4 and 30.4 s, and `13e33dce` took 11.9, 13.0 and 11.4, on three of its cores.
+That was another machine than the table's, so we do not know what the four further pages gain. Two cores, full size and S3 were not timed with twenty. Next would be to skip the barrier, and to ask for a shard's empty tables together: even an empty cluster takes one page for each table of each shard.
