@@ -56,3 +56,4 @@ That code passed twice here, and then failed two tests on another machine. So we
 
 Running the classes on real nodes at several times their usual load taught us little. One failed, and only since it was starved for three minutes. Holding single threads up found more, in less time.
 [The strict tests](strict-tests.md#a-search-for-failures-by-chance) has what reading those classes found.
+With those changes a run of 4,992 tests passed in 1,453 s. The lane of time now ends last.
