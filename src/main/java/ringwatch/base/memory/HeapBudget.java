@@ -77,12 +77,17 @@ public enum HeapBudget {
         return Math.min(MOST_RECENT_BYTES, 3 * backlogBytes(heapBytes));
     }
 
-    /** The size of the {@link HeapAccount}. A tenth of the heap stays free for the collector. */
+    /** All bounds together come to this, and a node refuses transfers only if more is live. The rest is the collector's. */
+    public static long liveBytes(long heapBytes) {
+        return heapBytes / 10 * 9;
+    }
+
+    /** The size of the {@link HeapAccount}. */
     public static long accountBytes(long heapBytes) {
         long heap = Math.max(LEAST_HEAP_BYTES, heapBytes);
         long caches = Stream.of(values()).mapToLong(cache -> cache.bytes(heap)).sum();
         long idle = IDLE_BYTES + storeBytes(heap) - storeBytes(LEAST_HEAP_BYTES);
-        return heap / 10 * 9 - idle - caches;
+        return liveBytes(heap) - idle - caches;
     }
 
     /** Of the account, for the account table and the mule filters. The rest lets requests and hard searches go on beside them. */

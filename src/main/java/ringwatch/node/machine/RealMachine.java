@@ -48,6 +48,7 @@ public final class RealMachine implements Machine, AutoCloseable {
     private final long incarnation = new SecureRandom().nextLong();
     private final List<QueuedLoop> loops = new CopyOnWriteArrayList<>();
     private final HeapAccount heap = HeapAccount.ofWholeHeap();
+    private final Heap wholeHeap = new Heap();
     private final Consumer<Throwable> onFailure;
     private final ReplicatedLog log;
 
@@ -204,7 +205,7 @@ public final class RealMachine implements Machine, AutoCloseable {
 
     @Override
     public boolean isHeapNearlyFull() {
-        return Heap.isNearlyFull();
+        return wholeHeap.isFull();
     }
 
     /** Those whose names begin so. */

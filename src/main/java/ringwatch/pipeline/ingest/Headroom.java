@@ -54,7 +54,6 @@ public final class Headroom {
     private final long loneImportLagNanos;
 
     private final BooleanSupplier isHeapNearlyFull;
-    private long heapRoomNanos;
     private long behindNanos;
     private final RecentPast saved;
     private final RecentPast live = new RecentPast();
@@ -181,7 +180,6 @@ public final class Headroom {
         saved.note(nowNanos, ledger.lastPosition());
         live.note(nowNanos, ledger.owed().liveTransfers());
         hasLiveTraffic = live.at(nowNanos - RECENT_NANOS) != ledger.owed().liveTransfers();
-        heapRoomNanos = isHeapNearlyFull.getAsBoolean() ? heapRoomNanos : nowNanos;
         refusal = findRefusal(nowNanos, hasQueueToDrain);
         if (Math.abs(nowNanos - backlogsNanos) >= BACKLOGS_EVERY_NANOS) {
             backlogsNanos = nowNanos;
@@ -199,8 +197,7 @@ public final class Headroom {
     private @Nullable String findRefusal(long nowNanos, boolean hasQueueToDrain) {
         var own = presence.lastStatus(self).orElseThrow();
         fullness = shortage(own, cause -> !cause.isEmpty());
-        if (nowNanos - heapRoomNanos > RECENT_NANOS) {
-            // A heap is often nearly full just before a collection, so it counts only if it stays so.
+        if (isHeapNearlyFull.getAsBoolean()) {
             return HEAP_FULL;
         } else if (!own.takesEvents()) {
             return own.problem();

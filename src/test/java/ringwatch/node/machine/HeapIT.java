@@ -3,50 +3,88 @@ package ringwatch.node.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import ringwatch.base.memory.HeapBudget;
 
 class HeapIT {
-    private static final int HEAP_MIB = 256;
     private static final int CHUNK_BYTES = 8 << 10;
 
-    /** Keeps so many MiB, makes garbage until the heap is all but used up, and prints the verdict. */
+    /** Fills a heap past its limit with old objects, and lets some go. Like a node that refuses, it then allocates next to nothing. */
     static final class Filler {
-        private static final ArrayList<byte[]> KEPT = new ArrayList<>();
+        private static final byte[][] KEPT = new byte[(int) (HeapBudget.HEAP_BYTES / 100 * 93 / CHUNK_BYTES)][];
+        private static final Heap HEAP = new Heap();
 
         private Filler() {}
 
-        static void main(String[] args) {
-            var _ = Heap.isNearlyFull();
-            while (KEPT.size() < (Long.parseLong(args[0]) << 20) / CHUNK_BYTES) {
-                KEPT.add(new byte[CHUNK_BYTES]);
-            }
+        static void main(String[] args) throws InterruptedException {
+            var _ = HEAP.isFull();
+            Arrays.setAll(KEPT, _ -> new byte[CHUNK_BYTES]);
             System.gc();
-            var heap = Runtime.getRuntime();
-            for (int made = 0; heap.freeMemory() > heap.maxMemory() / 12; made++) {
-                assertThat(made).as("chunks of garbage").isLessThan(1_000_000);
-                KEPT.set(0, new byte[CHUNK_BYTES]);
+            if (args[0].equals("garbage")) {
+                dropEveryThird();
+                boolean wasEverFull = false;
+                while (!hasRoom()) {
+                    wasEverFull |= HEAP.isFull();
+                    Thread.sleep(10);
+                }
+                System.exit(wasEverFull || HEAP.isFull() ? 1 : 0);
             }
-            System.out.print(Heap.isNearlyFull());
+            await(true);
+            dropEveryThird();
+            await(false);
+        }
+
+        /** So no region is left empty, and each is too full for a lowered threshold of mixed collections. */
+        private static void dropEveryThird() {
+            for (int i = 0; i < KEPT.length; i += 3) {
+                KEPT[i] = null;
+            }
+        }
+
+        private static boolean hasRoom() {
+            return Runtime.getRuntime().freeMemory() > HeapBudget.HEAP_BYTES / 4;
+        }
+
+        private static void await(boolean isFull) throws InterruptedException {
+            while (HEAP.isFull() != isFull) {
+                Thread.sleep(10);
+            }
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"150, false", "235, true"})
-    void onlyWhatHasOutlivedACollectionFillsTheHeap(int keptMib, boolean isFull) throws Exception {
+    @Test
+    void oldGarbageIsCollectedAndNeverCountsAsFull() throws Exception {
+        assertThat(statusOf("garbage")).isZero();
+    }
+
+    @Test
+    void liveObjectsFillTheHeapUntilTheyAreLetGo() throws Exception {
+        assertThat(statusOf("live")).isZero();
+    }
+
+    private static int statusOf(String story) throws Exception {
         var filler = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+UseG1GC",
-                        "-Xms" + HEAP_MIB + "m",
-                        "-Xmx" + HEAP_MIB + "m",
+                        "-XX:+ExplicitGCInvokesConcurrent",
+                        "-Xms512m",
+                        "-Xmx512m",
                         "-cp",
                         System.getProperty("java.class.path"),
                         Filler.class.getName(),
-                        Integer.toString(keptMib))
-                .redirectErrorStream(true)
+                        story)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
-
-        assertThat(filler.getInputStream()).hasContent(Boolean.toString(isFull));
+        try {
+            assertThat(filler.waitFor(Duration.ofMinutes(3)))
+                    .as("the story ends")
+                    .isTrue();
+            return filler.exitValue();
+        } finally {
+            filler.destroyForcibly();
+        }
     }
 }
