@@ -350,7 +350,7 @@ final class Parts {
                 headroom,
                 new Admission(front, mesh, broadcast, ledger, hardSearches, deadline),
                 lookup);
-        var inquiries = new Inquiries(front, ledger, outbox, shards.query());
+        var inquiries = new Inquiries(front, ledger, outbox, shards.query(), machine.heap());
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse, ExpiryPause.of(config)));
         queries = new Queries(keys, inquiries, lookup, accounts, new RowHistory(keys, kept));
         backtester = new Backtester(

@@ -3,6 +3,7 @@ package ringwatch.cluster.reads;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import ringwatch.base.wire.Weight;
 import ringwatch.cluster.reads.Questions.Asks;
 import ringwatch.cluster.reads.Questions.Slots;
 import ringwatch.store.DiskWaits;
@@ -13,6 +14,9 @@ import ringwatch.store.WouldWait;
 /** Works out the answers to one message, on one thread at a time. */
 @SuppressWarnings("ReferenceEquality") // Each change of the whole shards makes a new set.
 final class Answering {
+    /** A message of queries gets no further answers once they weigh so much. Its asker puts the other questions again. */
+    private static final long FULL_BYTES = 8 << 20;
+
     private final Asks asks;
     private final Copies copies;
     private final FailureLog failureLog;
@@ -24,6 +28,8 @@ final class Answering {
 
     /** What those are known to need from the disk. */
     private final List<Fetch> fetches = new ArrayList<>();
+
+    private long bytes;
 
     Answering(Asks asks, Copies copies, FailureLog failureLog) {
         this.asks = asks;
@@ -68,8 +74,10 @@ final class Answering {
         var question = asks.questions().values()[slot];
         var handler = question == null ? null : answers.kinds()[slot].handler();
         try {
-            if (question != null && handler != null) {
-                answers.values()[slot] = handler.answer(asks.shards()[slot], question);
+            if (question != null && handler != null && bytes < FULL_BYTES) {
+                var answer = handler.answer(asks.shards()[slot], question);
+                bytes += asks.label().lane() == Question.Lane.QUERY ? Weight.bytesOf(answer) : 0;
+                answers.values()[slot] = answer;
             }
         } catch (WouldWait wait) {
             fetches.addAll(wait.fetches());

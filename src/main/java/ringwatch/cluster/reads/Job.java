@@ -2,8 +2,10 @@ package ringwatch.cluster.reads;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.wire.Weight;
 
 /** Some work that reads the shards as of an entry of the log, until it is done or any thread calls it off. */
 public final class Job {
@@ -19,7 +21,11 @@ public final class Job {
     /** What follows from an exception in a job that the node can do without. */
     record Fallback(FailureLog.Work work, Runnable onFailure) {}
 
+    /** Gives room for a query's answers, and says what follows if there is none. */
+    public record Room(LongPredicate tryHold, Runnable onNone) {}
+
     private final long index;
+    private final @Nullable Room room;
     private final @Nullable Fallback fallback;
     private final AtomicBoolean calledOff;
     private boolean late;
@@ -44,15 +50,16 @@ public final class Job {
 
     /** A job that builds the node's own state, so an exception in it stops the node. */
     public Job(long index) {
-        this(index, null, new AtomicBoolean());
+        this(index, null, null, new AtomicBoolean());
     }
 
     /** An exception calls this job off and then runs {@code onFailure}, on any thread. The node goes on. */
     public static Job expendable(long index, FailureLog.Work work, Runnable onFailure) {
-        return new Job(index, new Fallback(work, onFailure), new AtomicBoolean());
+        return new Job(index, new Fallback(work, onFailure), null, new AtomicBoolean());
     }
 
-    private Job(long index, @Nullable Fallback fallback, AtomicBoolean calledOff) {
+    private Job(long index, @Nullable Fallback fallback, @Nullable Room room, AtomicBoolean calledOff) {
+        this.room = room;
         this.fallback = fallback;
         this.index = index;
         this.calledOff = calledOff;
@@ -60,7 +67,21 @@ public final class Job {
 
     /** The same job, as of another entry. Calling off either calls off both. */
     public Job asOf(long otherIndex) {
-        return new Job(otherIndex, fallback, calledOff);
+        return new Job(otherIndex, fallback, room, calledOff);
+    }
+
+    /** The same job, whose answers in the lane of queries have to find room. */
+    public Job within(Room itsRoom) {
+        return new Job(index, fallback, itsRoom, calledOff);
+    }
+
+    /** Whether the job may go on with this answer. */
+    boolean findsRoomFor(Object answer) {
+        if (room == null || room.tryHold.test(Weight.bytesOf(answer))) {
+            return true;
+        }
+        room.onNone.run();
+        return false;
     }
 
     /** Says when a transfer will time out for want of it, before its first step. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Keys;
@@ -149,7 +150,7 @@ public final class AlertSink {
                     FactKey.NONE,
                     stretch.after,
                     stretch.through,
-                    (_, value) -> alerts.add(ALERT.decode(value)));
+                    (_, value) -> alerts.add(alertIn(value)));
         }
         return new Alerts(alerts);
     }
@@ -198,7 +199,7 @@ public final class AlertSink {
                     }
                     return ids.add(new String(value, UTF_8));
                 });
-        var opener = ALERT.decode(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(first))));
+        var opener = alertIn(Objects.requireNonNull(facts.get(shard, Table.ALERTS, FactKey.of(first))));
         return new Found(new StoredCase(contents.caseId, opener, ids, moreAfter[0]));
     }
 
@@ -212,9 +213,19 @@ public final class AlertSink {
         return first[0];
     }
 
-    /** The alert in a fact of {@link Table#ALERTS} or {@link Table#WEAK_ALERTS}. */
+    /** The alert in a fact of {@link Table#ALERTS} or {@link Table#WEAK_ALERTS}, without its arrivals. They can be a thousand times the rest. */
     public static Alert alertIn(byte[] value) {
-        return ALERT.decode(value);
+        return alertIn(value, _ -> false);
+    }
+
+    /** The same, with the arrivals at some banks. */
+    public static Alert alertIn(byte[] value, Predicate<String> isWantedBank) {
+        var alert = ALERT.decode(value);
+        return alert.arrivals().isEmpty()
+                ? alert
+                : alert.with(alert.arrivals().stream()
+                        .filter(arrival -> isWantedBank.test(arrival.bank()))
+                        .toList());
     }
 
     /** Of the keys of a case's alerts. Ends in a byte that UTF-8 never has, so that no id is taken for the start of another. */

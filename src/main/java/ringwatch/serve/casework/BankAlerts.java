@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
@@ -32,6 +33,9 @@ import ringwatch.store.Table;
  * whose money was traced to that bank. It has no index, since strong alerts are few enough to pass over.
  */
 public final class BankAlerts {
+    /** No bank can have this name. */
+    static final String NO_BANK = " ";
+
     private static final int ALERTS_PER_STEP = 1000;
 
     private static final int MAX_UNFINISHED = 1024;
@@ -43,8 +47,10 @@ public final class BankAlerts {
     /** A cited transfer, as one of the bank's accounts saw it. */
     public record Leg(Name account, Direction direction, long amountMinor, long timeMicros) {}
 
+    /** @param arrivalsAt the bank whose arrivals the alerts are to have, or empty for those of all */
     @WireId(746)
-    record Scan(long through, Rank from, int wanted) implements Question.Query<Hits> {}
+    record Scan(
+            long through, Rank from, int wanted, @Since(7) String arrivalsAt) implements Question.Query<Hits> {}
 
     record Hit(Alert alert) implements ListMerge.Item {
         @Override
@@ -85,6 +91,11 @@ public final class BankAlerts {
                 .toList();
     }
 
+    /** What a {@link Scan} may ask for. */
+    static String arrivalsAt(String bank, int format) {
+        return format >= 7 ? bank : "";
+    }
+
     void serve(Answers answers) {
         answers.serve(Scan.class, Hits.class, (shard, ask) -> {
             var scan = new BoundedScan<Hit>(ask.wanted);
@@ -95,7 +106,9 @@ public final class BankAlerts {
                     ask.from.major() - 1,
                     ask.through,
                     (key, value) -> scan.step(
-                            Rank.of(FactKey.number(key)), () -> Optional.of(new Hit(AlertSink.alertIn(value)))));
+                            Rank.of(FactKey.number(key)),
+                            () -> Optional.of(new Hit(AlertSink.alertIn(
+                                    value, bank -> ask.arrivalsAt.isEmpty() || bank.equals(ask.arrivalsAt))))));
             return new Hits(scan.items(), scan.next());
         });
         answers.serve(IsAt.class, Boolean.class, (_, ask) -> {
@@ -108,6 +121,7 @@ public final class BankAlerts {
     void page(
             Reads reads,
             String bank,
+            String arrivalsAt,
             long after,
             int limit,
             Inquiries.Moment moment,
@@ -117,18 +131,25 @@ public final class BankAlerts {
             var start = new Start(bank, after);
             long passed = Math.clamp(
                     unfinished.getOrDefault(start, after), moment.cutoff().alerts(), moment.alerts());
-            new Search(reads, start, moment.alerts(), limit, timeIsUp, done).step(passed);
+            new Search(reads, start, arrivalsAt, moment.alerts(), limit, timeIsUp, done).step(passed);
         });
     }
 
     /** The hub's share, which is all. */
-    void strong(Reads reads, long after, int limit, Inquiries.Moment moment, Consumer<Read<Results.Page<Alert>>> done) {
+    void strong(
+            Reads reads,
+            String arrivalsAt,
+            long after,
+            int limit,
+            Inquiries.Moment moment,
+            Consumer<Read<Results.Page<Alert>>> done) {
         ifKept(
                 after,
                 moment,
                 done,
                 () -> gather(
                         reads,
+                        arrivalsAt,
                         Math.max(after, moment.cutoff().alerts()),
                         moment.alerts(),
                         limit,
@@ -147,16 +168,19 @@ public final class BankAlerts {
         }
     }
 
-    private void gather(Reads reads, long after, long through, int limit, Consumer<Results.Page<Alert>> then) {
+    private void gather(
+            Reads reads, String arrivalsAt, long after, long through, int limit, Consumer<Results.Page<Alert>> then) {
         new ListMerge<Hit, Hits>(reads, limit, hits -> then.accept(hits.asPage(limit, through, Hit::alert)))
                 .gather(
-                        ListMerge.everyShard(archive.keys, (from, wanted) -> new Scan(through, from, wanted)),
+                        ListMerge.everyShard(
+                                archive.keys, (from, wanted) -> new Scan(through, from, wanted, arrivalsAt)),
                         Rank.of(after + 1));
     }
 
     private final class Search {
         private final Reads reads;
         private final Start start;
+        private final String arrivalsAt;
         private final long through;
         private final int limit;
         private final BooleanSupplier timeIsUp;
@@ -165,12 +189,14 @@ public final class BankAlerts {
         Search(
                 Reads reads,
                 Start start,
+                String arrivalsAt,
                 long through,
                 int limit,
                 BooleanSupplier timeIsUp,
                 Consumer<Read<Results.Page<Item>>> done) {
             this.reads = reads;
             this.start = start;
+            this.arrivalsAt = arrivalsAt;
             this.through = through;
             this.limit = limit;
             this.timeIsUp = timeIsUp;
@@ -192,7 +218,7 @@ public final class BankAlerts {
         }
 
         void step(long after) {
-            gather(reads, after, through, ALERTS_PER_STEP, this::sift);
+            gather(reads, arrivalsAt, after, through, ALERTS_PER_STEP, this::sift);
         }
 
         private void sift(Results.Page<Alert> all) {
@@ -249,7 +275,7 @@ public final class BankAlerts {
             var accounts = Stream.concat(named.stream(), tracedIn(alert).map(Leg::account))
                     .distinct()
                     .toList();
-            var legs = Stream.concat(cited.stream(), tracedIn(alert).filter(leg -> !named.contains(leg.account)))
+            var legs = Stream.concat(cited.stream(), tracedIn(alert).filter(leg -> !cited.contains(leg)))
                     .sorted(Comparator.comparingLong(Leg::timeMicros))
                     .toList();
             long id = archive.keys.key(Name.of(alert.number() + " " + alert.madeAtMicros() + " " + start.bank));

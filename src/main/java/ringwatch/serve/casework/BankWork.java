@@ -33,8 +33,21 @@ public final class BankWork {
     /** A page of the strong alerts on one bank's accounts. Its cursors are those of the feed of alerts. */
     public CompletableFuture<Read<Results.Page<BankAlerts.Item>>> alerts(String bank, long after, int limit) {
         var timeIsUp = inquiries.timeToWrapUp();
-        return inquiries.ofShards(
-                (moment, reads, done) -> readers.bankAlerts.page(reads, bank, after, limit, moment, timeIsUp, done));
+        return inquiries.unlessAlertsAreForgotten(
+                after,
+                inquiries.ofShards(
+                        ledger -> BankAlerts.arrivalsAt(bank, ledger.format()),
+                        wanted -> (moment, reads, done) ->
+                                readers.bankAlerts.page(reads, bank, wanted, after, limit, moment, timeIsUp, done)));
+    }
+
+    CompletableFuture<Read<Results.Page<Alert>>> strongAlerts(long after, int limit) {
+        return inquiries.unlessAlertsAreForgotten(
+                after,
+                inquiries.ofShards(
+                        ledger -> BankAlerts.arrivalsAt(BankAlerts.NO_BANK, ledger.format()),
+                        wanted -> (moment, reads, done) ->
+                                readers.bankAlerts.strong(reads, wanted, after, limit, moment, done)));
     }
 
     /** A page of one bank's waiting transfers, or of all if its name is empty. Nodes know its question from format 6 on. */

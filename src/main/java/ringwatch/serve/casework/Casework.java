@@ -64,7 +64,7 @@ public final class Casework {
     }
 
     public CompletableFuture<Read<Results.Page<OutcomeSink.Told>>> outcomes(long after, int limit) {
-        return inquiries.ofShards(OutcomeFeed.page(readers.archive.keys, after, limit));
+        return OutcomeFeed.page(inquiries, readers.archive.keys, after, limit);
     }
 
     public CompletableFuture<Overview> overview(long nowMicros) {
@@ -278,8 +278,7 @@ public final class Casework {
 
     /** The feed of alerts without the weak ones, and with the same cursors. */
     public CompletableFuture<Read<Results.Page<Alert>>> strongAlerts(long after, int limit) {
-        return inquiries.ofShards(
-                (moment, reads, done) -> readers.bankAlerts.strong(reads, after, limit, moment, done));
+        return byBank().strongAlerts(after, limit);
     }
 
     /** Strong and weak. */

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
+import ringwatch.base.wire.Weight;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.query.Results;
@@ -26,6 +27,9 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
 
     /** The most questions after the first round. */
     private static final int MAX_FURTHER_QUESTIONS = 240;
+
+    /** Room for a full page of usual items, and for as many that follow it. */
+    private static final long FULL_BYTES = 12 << 20;
 
     interface Item {
         Rank rank();
@@ -82,6 +86,7 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
     private final Sieve<T> sieve;
     private final Consumer<Gathered<T>> done;
     private final Map<Object, T> found = new HashMap<>();
+    private long bytes;
     private int questionsLeft = MAX_FURTHER_QUESTIONS;
     private BooleanSupplier timeIsUp = () -> false;
 
@@ -119,6 +124,7 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
                 cursor -> cursor.source.shard,
                 cursor -> cursor.source.question.apply(cursor.from, wanted),
                 parts -> {
+                    bytes += parts.stream().mapToLong(Weight::bytesOf).sum();
                     var unfinished = new ArrayList<Cursor<P>>();
                     for (int i = 0; i < parts.size(); i++) {
                         var next = parts.get(i).next();
@@ -148,11 +154,16 @@ final class ListMerge<T extends ListMerge.Item, P extends ListMerge.Part<T>> {
                 .sorted(Comparator.comparing(Cursor::from))
                 .toList();
         questionsLeft -= behind.size();
-        if (behind.isEmpty() || questionsLeft < 0 || timeIsUp.getAsBoolean()) {
+        if (behind.isEmpty() || questionsLeft < 0 || isFull(page, behind.getFirst().from) || timeIsUp.getAsBoolean()) {
             done.accept(new Gathered<>(page, behind.isEmpty() ? null : behind.getFirst().from));
         } else {
             ask(behind);
         }
+    }
+
+    /** Never before it has an item that is sure to be the first. */
+    private boolean isFull(List<T> page, Rank sureBelow) {
+        return bytes >= FULL_BYTES && !page.isEmpty() && page.getFirst().rank().compareTo(sureBelow) < 0;
     }
 
     private T earlier(T one, T other) {

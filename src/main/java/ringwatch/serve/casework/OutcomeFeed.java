@@ -2,7 +2,9 @@ package ringwatch.serve.casework;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Keys;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
@@ -43,6 +45,17 @@ final class OutcomeFeed {
                             Rank.of(FactKey.number(key)), () -> Optional.of(new Hit(OutcomeSink.toldIn(key, value)))));
             return new Hits(scan.items(), scan.next());
         });
+    }
+
+    static CompletableFuture<Read<Results.Page<OutcomeSink.Told>>> page(
+            Inquiries inquiries, Keys keys, long after, int limit) {
+        return inquiries.unlessOvertaken(
+                after,
+                inquiries.ofShards(page(keys, after, limit)),
+                Cutoff::records,
+                page -> page.items().isEmpty()
+                        ? Long.MAX_VALUE
+                        : page.items().getFirst().position());
     }
 
     /** Each shard keeps the last of its forgotten outcomes, so a page that begins with such a one has missed some. */

@@ -96,35 +96,14 @@ final class Feeds {
 
     CompletableFuture<Read<Page<StoredCase>>> cases(long after, long through, int limit) {
         var timeToWrapUp = inquiries.timeToWrapUp();
-        return page(
+        return inquiries.unlessAlertsAreForgotten(
                 after,
-                Extent::ofAlerts,
-                (moment, reads, from, done) -> new CaseFeed(
-                                keys,
-                                reads,
-                                moment,
-                                through,
-                                limit,
-                                timeToWrapUp,
-                                page -> unlessOvertaken(after, from, page, done))
-                        .gatherAfter(from));
-    }
-
-    /**
-     * Cases have no numbers of their own, so no gap shows that a copy has forgotten one since the query's moment. The ledger is asked
-     * again, behind a barrier that covers every cutoff which a copy can have seen.
-     */
-    private void unlessOvertaken(long after, long from, Page<StoredCase> page, Consumer<Read<Page<StoredCase>>> done) {
-        if (after == 0 || page.next() == from) {
-            done.accept(new Read.Found<>(page));
-            return;
-        }
-        var _ = inquiries
-                .<Page<StoredCase>>ofLedger(ledger -> {
-                    long forgotten = ledger.policy().cutoff().alerts();
-                    return forgotten > from ? new Page<>(List.of(), forgotten, true) : page;
-                })
-                .thenAccept(done);
+                page(
+                        after,
+                        Extent::ofAlerts,
+                        (moment, reads, from, done) -> new CaseFeed(
+                                        keys, reads, moment, through, limit, timeToWrapUp, Read.found(done))
+                                .gatherAfter(from)));
     }
 
     /** Cursor 0 stands for the oldest item that is kept. */

@@ -1,5 +1,6 @@
 package ringwatch.serve.query;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -7,9 +8,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
+import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Cutoff;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.FailureLog;
@@ -17,13 +20,17 @@ import ringwatch.cluster.reads.Job;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.cluster.reads.Router;
 import ringwatch.cluster.uplink.Outbox;
+import ringwatch.serve.query.Results.Page;
 
 /**
- * Runs queries so that none can give a stale answer: each first waits for a barrier through the log. Their number and
- * their time are bounded. Any thread may call.
+ * Runs queries so that none can give a stale answer: each first waits for a barrier through the log. Their number,
+ * their time and their memory are bounded. Any thread may call.
  */
 public final class Inquiries {
     public static final String FAILED = "The read met a fault, which is in this node's log";
+
+    static final String NO_ROOM =
+            "This node has no memory for so large a read now. Ask again, with a lower limit if the call has one";
 
     private static final int MAX_OPEN = 4096;
     private static final long BARRIER_PATIENCE_NANOS = Nanos.millis(1500);
@@ -50,10 +57,12 @@ public final class Inquiries {
     private final Ledger ledger;
     private final Outbox outbox;
     private final Router router;
+    private final HeapAccount heap;
     private final AtomicInteger open = new AtomicInteger();
 
     /** The router is the query loop's. */
-    public Inquiries(Loop front, Ledger ledger, Outbox outbox, Router router) {
+    public Inquiries(Loop front, Ledger ledger, Outbox outbox, Router router, HeapAccount heap) {
+        this.heap = heap;
         this.front = front;
         this.ledger = ledger;
         this.outbox = outbox;
@@ -77,6 +86,36 @@ public final class Inquiries {
     public <L, T> CompletableFuture<Read<T>> asFarAsFollowed(
             Function<Ledger, L> look, Function<L, OfShards<T>> queryOf) {
         return start((job, done) -> run(job, queryOf.apply(look.apply(ledger)), done));
+    }
+
+    /** {@link #unlessOvertaken}, for a feed whose cursors are the numbers of alerts. */
+    public <T> CompletableFuture<Read<Page<T>>> unlessAlertsAreForgotten(
+            long after, CompletableFuture<Read<Page<T>>> read) {
+        long from = Math.max(0, after);
+        return unlessOvertaken(after, read, Cutoff::alerts, page -> page.next() > from ? from + 1 : Long.MAX_VALUE);
+    }
+
+    /**
+     * For a feed in which no gap shows that a copy has forgotten an item since the query's moment. The ledger is asked again, behind a
+     * barrier that covers every cutoff which a copy can have seen.
+     *
+     * @param firstNeeded the lowest place that must still be kept if the page is to be whole, or the highest long
+     */
+    public <T> CompletableFuture<Read<Page<T>>> unlessOvertaken(
+            long after,
+            CompletableFuture<Read<Page<T>>> read,
+            ToLongFunction<Cutoff> forgottenBy,
+            ToLongFunction<Page<T>> firstNeeded) {
+        return Read.after(read, page -> {
+            long needed = firstNeeded.applyAsLong(page);
+            if (after == 0 || page.missed() || needed == Long.MAX_VALUE) {
+                return read;
+            }
+            return ofLedger(ledger -> {
+                long forgotten = forgottenBy.applyAsLong(ledger.policy().cutoff());
+                return needed <= forgotten ? new Page<>(List.of(), forgotten, true) : page;
+            });
+        });
     }
 
     private <T> void run(Job job, OfShards<T> query, Consumer<Read<T>> done) {
@@ -105,10 +144,12 @@ public final class Inquiries {
         var result = new CompletableFuture<Read<T>>();
         // The timer must not keep a large answer alive once it has been given.
         var waiting = new AtomicReference<@Nullable CompletableFuture<Read<T>>>(result);
+        var memory = new QueryMemory(heap);
         Consumer<Read<T>> answer = read -> {
             var first = waiting.getAndSet(null);
             if (first != null) {
                 open.decrementAndGet();
+                memory.release();
                 first.complete(read);
             }
         };
@@ -117,7 +158,8 @@ public final class Inquiries {
             job.callOff();
             answer.accept(read);
         };
-        front.execute(() -> steps.run(job, done));
+        var room = new Job.Room(memory::tryHold, () -> done.accept(new Read.Unavailable<>(NO_ROOM)));
+        front.execute(() -> steps.run(job.within(room), done));
         front.after(
                 outbox.deadline().stretch(PATIENCE_NANOS),
                 () -> done.accept(new Read.Unavailable<>("No copy of a shard answered in time")));
