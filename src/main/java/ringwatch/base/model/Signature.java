@@ -51,6 +51,15 @@ public record Signature(
         return withoutNumber(who).equalsIgnoreCase(withoutNumber(name));
     }
 
+    /** The same for all names that it {@linkplain #isBy is by}. */
+    public String person() {
+        return withoutNumber(who)
+                .codePoints()
+                .map(letter -> Character.toLowerCase(Character.toUpperCase(letter)))
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+    }
+
     private static String withoutNumber(String name) {
         int colon = name.indexOf(':');
         return colon < 0 ? name : name.substring(0, colon);

@@ -1,11 +1,9 @@
 package ringwatch.cluster.ledger;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
@@ -15,11 +13,13 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Guarded;
 import ringwatch.base.model.Operation;
+import ringwatch.base.model.Precondition.Thing;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.SignedChange;
 import ringwatch.base.model.Since;
+import ringwatch.cluster.ledger.RequestList.Key;
 
 /**
  * The changes that wait for a second name. Every batch passes here at its place in the log, under the rules in force there, so no
@@ -33,6 +33,12 @@ public final class Approvals {
 
     /** So many are remembered after their end, for answers that come again or late. */
     private static final int MAX_ENDED = 1000;
+
+    private static final int MAX_LARGE_ENDED = 8;
+    private static final long MAX_WAITING_BYTES_OF_ONE = 8 << 20;
+
+    /** Every node holds them on its heap, and in each checkpoint. */
+    private static final long MAX_WAITING_BYTES = 32 << 20;
 
     /** The order is part of the stored format. */
     public enum Status {
@@ -84,27 +90,58 @@ public final class Approvals {
         }
     }
 
-    private final SequencedMap<String, Entry> waiting = new LinkedHashMap<>();
-    private final SequencedMap<String, Entry> ended = new LinkedHashMap<>();
     private final Grants grants;
 
-    Approvals(List<Entry> state, Grants grants) {
+    /** Ranked by their positions. */
+    private RequestList waiting = RequestList.EMPTY;
+
+    private RequestList ended = RequestList.EMPTY;
+    private long endings;
+    private boolean boundsBytes;
+
+    Approvals(List<Entry> state, Grants grants, int format) {
         this.grants = grants;
-        state.forEach(entry -> (entry.status == Status.WAITING ? waiting : ended).put(entry.request.id(), entry));
+        for (var entry : state) {
+            if (entry.status == Status.WAITING) {
+                keepWaiting(entry);
+            } else {
+                ended = ended.with(++endings, entry);
+            }
+        }
+        onFormat(format);
     }
 
-    /** Oldest first. */
-    public Stream<ApprovalRequest> waiting() {
-        return waiting.values().stream().map(Entry::request);
+    void onFormat(int format) {
+        boundsBytes = LogRule.BOUNDS_REQUESTS_IN_BYTES.holdsIn(format);
+        forgetEnded();
+    }
+
+    /** Those that wait now above a position, oldest first. Any thread may go through them. */
+    public Stream<ApprovalRequest> waitingAbove(long position) {
+        return waiting.above(position).map(Entry::request);
+    }
+
+    /** The releases and outcomes that wait for the transfer at a position, oldest first. */
+    public Stream<ApprovalRequest> waitingOn(long transferPosition) {
+        return waiting(new Key.Transfer(transferPosition));
+    }
+
+    /** Gives those on a subject that wait now, and then those that have lately ended. Any thread may ask it. */
+    public Function<Thing.Actions, List<Entry>> bySubject() {
+        var lists = List.of(waiting, ended);
+        return subject -> lists.stream()
+                .flatMap(list -> list.under(new Key.Subject(subject)))
+                .toList();
     }
 
     public Optional<Entry> find(String id) {
-        return Optional.ofNullable(waiting.getOrDefault(id, ended.get(id)));
+        return waiting.find(id).or(() -> ended.find(id));
     }
 
     /** Those that wait, and then those that have lately ended. */
     public List<Entry> state() {
-        return Stream.concat(waiting.values().stream(), ended.values().stream()).toList();
+        return Stream.concat(waiting.under(new Key.All()), ended.under(new Key.All()))
+                .toList();
     }
 
     /** Why a batch may not be saved at all. Its token must be in force. */
@@ -127,15 +164,30 @@ public final class Approvals {
         } else if (isChunk) {
             return Optional.of("an import cannot save what needs a second approval");
         }
-        var hers = waiting().filter(it -> it.signature().isBy(signature.who())).toList();
-        long further = asked.stream()
+        var further = asked.stream()
                 .map(change -> new ApprovalRequest("", 0, 0, signature, change))
                 .filter(request -> !LogRule.KNOWS_REPEATED_REQUESTS.holdsIn(guard.format())
-                        || hers.stream().noneMatch(request::repeats))
+                        || firstCopyOf(request).isEmpty())
                 .limit(MAX_WAITING + 1)
-                .count();
-        return hers.size() + further > MAX_WAITING
-                ? Optional.of("at most " + MAX_WAITING + " changes of one name can wait for a second approval")
+                .toList();
+        return wantOfRoom(signature, further);
+    }
+
+    private Optional<String> wantOfRoom(Signature asker, List<ApprovalRequest> further) {
+        var hers = waiting.items(new Key.Person(asker.person()));
+        if (hers.size() + further.size() > MAX_WAITING) {
+            return Optional.of("at most " + MAX_WAITING + " changes of one name can wait for a second approval");
+        } else if (!boundsBytes || further.isEmpty()) {
+            return Optional.empty();
+        }
+        long bytes = further.stream().mapToLong(RequestList::bytesOf).sum();
+        if (hers.stream().mapToLong(RequestList.Item::bytes).sum() + bytes > MAX_WAITING_BYTES_OF_ONE) {
+            return Optional.of("at most %d MiB of one name's changes can wait for a second approval. Have some answered"
+                    .formatted(MAX_WAITING_BYTES_OF_ONE >> 20));
+        }
+        return waiting.bytes() + bytes > MAX_WAITING_BYTES
+                ? Optional.of("at most %d MiB of changes can wait for a second approval. Have some answered"
+                        .formatted(MAX_WAITING_BYTES >> 20))
                 : Optional.empty();
     }
 
@@ -197,20 +249,19 @@ public final class Approvals {
             when request.isResend()
                     && !vouchesForAllBefore(request.change())
                     && !(LogRule.KNOWS_REPEATED_REQUESTS.holdsIn(format) && isAskedAnew(request)) -> {}
-            case Event.Requested(var request) ->
-                waiting.putLast(request.id(), new Entry(request, Status.WAITING, "", 0));
+            case Event.Requested(var request) -> keepWaiting(new Entry(request, Status.WAITING, "", 0));
             case Event.Answered(var id, boolean approves, var by, long _, boolean _) -> {
                 var request = find(id).orElseThrow().request;
                 end(request, Status.after(request, by, approves), by, position);
             }
             case Event.Acted(var action)
             when action.verb().resolvesTransfer() ->
-                endAll(request -> isFor(request, action.transferPosition()), Status.OVERTAKEN, action.by(), position);
+                endAll(releasesOf(action.transferPosition()), Status.OVERTAKEN, action.by(), position);
             case Event.OutcomeTold(var outcome)
             when LogRule.OUTCOMES_END_REQUESTS.holdsIn(format) ->
-                endAll(request -> isFor(request, outcome.transferPosition()), Status.OVERTAKEN, outcome.by(), position);
+                endAll(releasesOf(outcome.transferPosition()), Status.OVERTAKEN, outcome.by(), position);
             case Event.TokenRevoked(var hash) ->
-                endAll(request -> Grant.idOf(hash).equals(request.signature().tokenId()), Status.REVOKED, "", position);
+                endAll(waiting(new Key.AskedWith(Grant.idOf(hash))), Status.REVOKED, "", position);
             case Event.Operated(Operation.Rotation rotation) -> onFolderToken(rotation.tokenId(), position);
             case Event.Payment _,
                     Event.Reference _,
@@ -236,21 +287,37 @@ public final class Approvals {
 
     private ApprovalRequest requestFor(Guarded change, Signature signature, long position, long alerts) {
         var own = new ApprovalRequest(ApprovalRequest.idAt(position, signature), position, alerts, signature, change);
-        return waiting()
-                .filter(own::repeats)
-                .findFirst()
+        return firstCopyOf(own)
                 .map(first -> new ApprovalRequest(first.id(), position, alerts, signature, change))
                 .orElse(own);
     }
 
-    /** Ends the requests whose authority has ended. */
+    private Optional<ApprovalRequest> firstCopyOf(ApprovalRequest request) {
+        return waiting(Key.Wish.of(request)).filter(request::repeats).findFirst();
+    }
+
+    private Stream<ApprovalRequest> waiting(Key key) {
+        return waiting.under(key).map(Entry::request);
+    }
+
+    private void keepWaiting(Entry entry) {
+        waiting = waiting.with(entry.request.position(), entry);
+    }
+
+    /** A sign-in's request rests on the provider as it was set then. A restore switches that off. */
     void endOrphans(long position) {
-        endAll(this::isOrphan, Status.REVOKED, "", position);
+        var provider = grants.signIns.setting().filter(now -> now.provider().enabled());
+        long lastOrphan = provider.map(SignIns.Setting::position).orElse(Long.MAX_VALUE);
+        endAll(
+                waiting(new Key.BySession()).takeWhile(request -> request.position() <= lastOrphan),
+                Status.REVOKED,
+                "",
+                position);
     }
 
     /** Format 4 did not say which token of a folder had asked, so any may have been rotated since. */
     void endAllOfFolders(long position) {
-        endAll(request -> request.signature().mayBeOfAFolder(), Status.REVOKED, "", position);
+        endAll(waitingAbove(0).filter(request -> request.signature().mayBeOfAFolder()), Status.REVOKED, "", position);
     }
 
     /** Ends the requests of any other token of the cluster's folder. Those that name none yet are of this one. */
@@ -258,32 +325,17 @@ public final class Approvals {
         if (id.isEmpty()) {
             return;
         }
-        for (var entry : ofFolder().toList()) {
-            if (entry.folderTokenId.isEmpty()) {
-                waiting.put(entry.request.id(), new Entry(entry.request, Status.WAITING, "", 0, id));
-            } else if (!entry.folderTokenId.equals(id)) {
-                end(entry.request, Status.REVOKED, "", position);
-            }
+        // All that name a token name the same.
+        var known = new Key.OfFolder(true);
+        if (waiting.under(known).limit(1).anyMatch(entry -> !entry.folderTokenId.equals(id))) {
+            endAll(waiting(known), Status.REVOKED, "", position);
         }
-    }
-
-    private Stream<Entry> ofFolder() {
-        return waiting.values().stream()
-                .filter(entry -> entry.request.signature().isOfFolder());
+        waiting(new Key.OfFolder(false)).forEach(request -> keepWaiting(new Entry(request, Status.WAITING, "", 0, id)));
     }
 
     /** Ends the requests that would put a revoked token in force. */
     void onRevoked(String tokenHash, long position) {
-        endAll(request -> request.grantedHash().filter(tokenHash::equals).isPresent(), Status.REVOKED, "", position);
-    }
-
-    /** A sign-in's request rests on the provider as it was set then. A restore switches that off. */
-    private boolean isOrphan(ApprovalRequest request) {
-        return request.signature().bySession()
-                && grants.signIns
-                        .setting()
-                        .filter(now -> now.provider().enabled() && now.position() < request.position())
-                        .isEmpty();
+        endAll(waiting(new Key.Granting(tokenHash)), Status.REVOKED, "", position);
     }
 
     private Optional<String> flawOf(Event event, Rules rules) {
@@ -305,7 +357,7 @@ public final class Approvals {
     }
 
     private Optional<String> objectionTo(Event.Answered answer, List<Event> batch, Grant sender, int format) {
-        var entry = waiting.get(answer.requestId());
+        var entry = waiting.find(answer.requestId()).orElse(null);
         if (entry == null) {
             return Optional.of("it waits no longer");
         } else if (answer.approves() && grants.isDisabled(entry.request.signature())) {
@@ -320,17 +372,21 @@ public final class Approvals {
                 : Optional.of("it is not the change that was asked for");
     }
 
-    private void endAll(Predicate<ApprovalRequest> which, Status status, String by, long position) {
-        waiting().filter(which).toList().forEach(request -> end(request, status, by, position));
+    private void endAll(Stream<ApprovalRequest> which, Status status, String by, long position) {
+        which.forEach(request -> end(request, status, by, position));
     }
 
     /** An approved release has ended its own request already, as any release does. */
     private void end(ApprovalRequest request, Status status, String by, long position) {
-        waiting.remove(request.id());
-        ended.putLast(request.id(), new Entry(request, status, by, position));
-        if (ended.size() > MAX_ENDED) {
-            ended.pollFirstEntry();
-        }
+        waiting = waiting.without(request.id());
+        ended = ended.with(++endings, new Entry(request, status, by, position));
+        forgetEnded();
+    }
+
+    /** Large ones have a bound of their own, so that they push no others out. */
+    private void forgetEnded() {
+        ended = (boundsBytes ? ended.withLast(MAX_LARGE_ENDED, new Key.Large()) : ended)
+                .withLast(MAX_ENDED, new Key.All());
     }
 
     /**
@@ -358,10 +414,8 @@ public final class Approvals {
                         .isPresent();
     }
 
-    private static boolean isFor(ApprovalRequest request, long transferPosition) {
-        return request.change() instanceof Event.Acted(var action)
-                && action.verb() == Action.Verb.RELEASE
-                && action.transferPosition() == transferPosition;
+    private Stream<ApprovalRequest> releasesOf(long transferPosition) {
+        return waitingOn(transferPosition).filter(request -> request.change() instanceof Event.Acted);
     }
 
     private static Signature approved(Signature asker, Signature approver) {

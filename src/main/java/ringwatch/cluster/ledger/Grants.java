@@ -22,6 +22,7 @@ final class Grants {
     final SignIns signIns;
 
     private volatile Map<String, Grant> byHash = Map.of();
+    private volatile Map<String, List<Grant>> byId = Map.of();
     private long firstExpiryMicros;
 
     Grants(List<Grant> state, SignIns.@Nullable State ofSignIns) {
@@ -51,7 +52,7 @@ final class Grants {
     }
 
     private Stream<Grant> behind(Signature signature) {
-        return byHash.values().stream().filter(grant -> grant.id().equals(signature.tokenId()));
+        return Stream.ofNullable(signature.tokenId()).flatMap(id -> byId.getOrDefault(id, List.of()).stream());
     }
 
     /** Null stands for the token of the cluster's folder. Any other must be in force. */
@@ -149,6 +150,7 @@ final class Grants {
     private void set(Stream<Grant> grants) {
         byHash = grants.collect(
                 Collectors.toMap(Grant::tokenHash, grant -> grant, (first, _) -> first, LinkedHashMap::new));
+        byId = byHash.values().stream().collect(Collectors.groupingBy(Grant::id));
         firstExpiryMicros = all().stream().mapToLong(Grants::expiryOf).min().orElse(Long.MAX_VALUE);
     }
 

@@ -72,7 +72,7 @@ public final class Ledger {
         policy = state.policy();
         aging = new Aging(state.aging());
         grants = new Grants(state.grants(), state.signIns());
-        approvals = new Approvals(state.approvals(), grants);
+        approvals = new Approvals(state.approvals(), grants, format);
         amendments = new LedgerAmendments(this, grants, preconditions, repeats);
         backups = state.backups();
         archives = new Archives(state.archives());
@@ -176,6 +176,9 @@ public final class Ledger {
         }
         formats.reach(entry.format(), lastPosition);
         format = formats.inForce();
+        if (format > before) {
+            approvals.onFormat(format);
+        }
         if (LogRule.SHARES_RECENT_ALERTS.beginsBetween(before, format)) {
             preconditions.beginAlertsAfter(owed.alerts());
         }

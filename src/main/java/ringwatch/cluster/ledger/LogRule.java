@@ -32,7 +32,11 @@ enum LogRule {
     /** A request counts as a change of its transfer or account, so what was read before it no longer holds. */
     REQUESTS_WRITE_THEIR_SUBJECT(6),
     /** No sign-in gets a name that the cluster acts under, even if its person had it before. */
-    RESERVES_OWN_NAMES(6);
+    RESERVES_OWN_NAMES(6),
+    /** Requests that wait or have ended are bounded in bytes, as well as by their count. */
+    BOUNDS_REQUESTS_IN_BYTES(7),
+    /** A file's dialect is charged once for all that share it, and the oldest files make room for new ones. */
+    FORGETS_OLDEST_FILES(7);
 
     private final int since;
 

@@ -140,11 +140,7 @@ public final class Oversight {
     /** Those that wait, oldest first. The cursor is a position. */
     public CompletableFuture<Read<Results.Page<ApprovalRequest>>> requests(long after, int limit) {
         return inquiries.ofLedger(ledger -> {
-            var page = ledger.approvals()
-                    .waiting()
-                    .filter(it -> it.position() > after)
-                    .limit(limit)
-                    .toList();
+            var page = ledger.approvals().waitingAbove(after).limit(limit).toList();
             return new Results.Page<>(
                     page, page.size() == limit ? page.getLast().position() : ledger.lastPosition());
         });

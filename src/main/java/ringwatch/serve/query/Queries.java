@@ -149,7 +149,7 @@ public final class Queries implements Results {
 
     @Override
     public CompletableFuture<Read<List<ApprovalRequest>>> waiting() {
-        return inquiries.ofLedger(now -> now.approvals().waiting().toList());
+        return inquiries.ofLedger(now -> now.approvals().waitingAbove(0).toList());
     }
 
     @Override
