@@ -17,6 +17,10 @@ public record ImportTrail(
         return new ImportTrail(began, new long[0], null);
     }
 
+    public ImportTrail in(@Nullable String otherDialect) {
+        return new ImportTrail(began, edges, otherDialect);
+    }
+
     public boolean isOpen() {
         return edges.length % 2 == 1;
     }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  * @param settlementsStand whether checks take a transfer that has settled as paid, even if it was rejected here. Before format 6 they
  *     do not, so that nodes of every release judge alike
  */
+@Shared
 public record Policy(
         Rules rules,
         List<String> highRiskCountries,

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param texts those of the other settings that were ever set, by name. In a change, those that it sets
  * @param ofReasons likewise. It is null in place of {@link ReasonRules#NONE}
  */
+@Shared
 public record Rules(
         long version,
         long ringWindowMicros,

@@ -8,9 +8,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import ringwatch.base.model.Shared;
 
 /** Works out a type's layout in one format from its declaration, once. */
 final class DerivedCodecs {
@@ -72,13 +74,22 @@ final class DerivedCodecs {
         if (plain != null) {
             return plain;
         } else if (type.isRecord()) {
-            return RecordCodec.of(type, Declared.components(type, format), this);
+            var record = RecordCodec.of(type, Declared.components(type, format), this);
+            return type.isAnnotationPresent(Shared.class) ? sharing(record) : record;
         } else if (type.isEnum()) {
             return constantOf(type);
         } else if (type.isSealed()) {
             return oneOf(Declared.kinds(type, format));
         }
         throw new IllegalArgumentException("No codec can be derived for " + type);
+    }
+
+    private static Codec<Object> sharing(Codec<Object> record) {
+        var last = new AtomicReference<>(new Object());
+        return codec(record::write, in -> {
+            var read = record.read(in);
+            return last.updateAndGet(known -> read.equals(known) ? known : read);
+        });
     }
 
     private Codec<Object> constantOf(Class<?> type) {

@@ -1,7 +1,7 @@
 package ringwatch.base.wire;
 
+import com.esotericsoftware.kryo.io.Input;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
@@ -30,12 +30,14 @@ public final class Sealed<T> {
 
     /** Leaves out the components of the formats after the given one. */
     public byte[] seal(T value, int format) {
-        var body = codec.upTo(format).encode(value);
-        var bytes = ByteBuffer.allocate(HEADER_BYTES + body.length)
-                .putInt(0)
-                .putInt(version)
-                .put(body);
-        return bytes.putInt(0, checksum(bytes.array())).array();
+        var bytes = Encoder.encode(value, (out, body) -> {
+            out.writeLong(0);
+            codec.upTo(format).write(out, body);
+        });
+        return ByteBuffer.wrap(bytes)
+                .putInt(Integer.BYTES, version)
+                .putInt(0, checksum(bytes))
+                .array();
     }
 
     /** Empty if the bytes fail their checksum. Sound bytes of another version are an {@link IllegalArgumentException}. */
@@ -49,7 +51,7 @@ public final class Sealed<T> {
             throw new IllegalArgumentException(
                     "This release reads version " + version + " of such a file, not version " + found);
         }
-        return Optional.of(codec.decode(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length)));
+        return Optional.of(codec.read(new Input(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES)));
     }
 
     /** Whether the bytes claim to be of this version. */

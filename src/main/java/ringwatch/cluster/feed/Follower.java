@@ -1,5 +1,7 @@
 package ringwatch.cluster.feed;
 
+import com.esotericsoftware.kryo.io.Input;
+import com.esotericsoftware.kryo.io.Output;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,8 +15,10 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Envelope;
+import ringwatch.cluster.ledger.FormatHistory;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.ledger.LedgerState;
 import ringwatch.cluster.ledger.Placement;
@@ -62,6 +66,19 @@ public final class Follower {
 
     @WireId(208)
     record LedgerCopy(LedgerState state) {}
+
+    /** In the format in which a checkpoint would have it, whichever the mesh writes. */
+    private static final class AsStored implements Codec<LedgerCopy> {
+        @Override
+        public void write(Output out, LedgerCopy copy) {
+            Codec.of(LedgerCopy.class).upTo(FormatHistory.toStore(copy.state)).write(out, copy);
+        }
+
+        @Override
+        public LedgerCopy read(Input in) {
+            return Codec.of(LedgerCopy.class).read(in);
+        }
+    }
 
     private final Loop loop;
     private final Mesh mesh;
@@ -127,11 +144,20 @@ public final class Follower {
             onFetched(from, pulled.fetched());
             source.onPulled(from, pulled);
         });
-        mesh.listen(LedgerCopy.class, loop, (_, copy) -> onLedgerCopy(copy.state));
-        mesh.listen(
-                LedgerWanted.class,
-                loop,
-                (from, _) -> mesh.send(from, new LedgerCopy(ledger.state()), Transport.Way.LARGE));
+        mesh.listen(LedgerCopy.class, new AsStored(), (_, copy) -> loop.execute(() -> onLedgerCopy(copy.state)));
+        mesh.listen(LedgerWanted.class, loop, (from, _) -> sendLedger(from));
+    }
+
+    /** A node of the last release asks again, until few enough checks are owed for its format. */
+    private void sendLedger(int to) {
+        var state = ledger.state();
+        int format = FormatHistory.toStore(state);
+        if (format <= Math.max(ledger.format(), Formats.WRITTEN.oldest())
+                || presence.lastStatus(to)
+                        .filter(status -> status.newestFormat() >= format)
+                        .isPresent()) {
+            mesh.send(to, new LedgerCopy(state), Transport.Way.LARGE);
+        }
     }
 
     public void tick() {

@@ -26,9 +26,10 @@ public final class FormatHistory {
         return Math.max(FIRST, FIRST - 1 + state.savedBeforeFormats().length);
     }
 
-    /** The newest format in which this state may be stored, so that a node can still go back to its last release. */
+    /** The newest format in which this state may be stored, so that a node can still go back to its last release, if that could hold it. */
     public static int toStore(LedgerState state) {
-        return Math.max(new FormatHistory(state).inForce(), Formats.WRITTEN.oldest());
+        int least = state.decisions().sharesPolicies() ? SharedPolicies.FORMAT : Formats.WRITTEN.oldest();
+        return Math.max(new FormatHistory(state).inForce(), least);
     }
 
     /** The last position that was saved before a format came into force, or -1 if it has not yet. It must be 3 or later. */

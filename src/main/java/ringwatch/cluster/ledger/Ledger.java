@@ -35,6 +35,7 @@ public final class Ledger {
     private long placementIndex;
     private OwedChecks owed;
     private Repeats repeats;
+    private ImportedFiles files;
     private FormatHistory formats;
     private Preconditions preconditions;
     private volatile Parcels parcels;
@@ -64,7 +65,8 @@ public final class Ledger {
         announcements = new Announcements(state);
         parcels = new Parcels(state.parcels());
         owed = new OwedChecks(state.decisions());
-        repeats = new Repeats(state.seen());
+        repeats = new Repeats(state.seen().batches());
+        files = new ImportedFiles(state.seen());
         formats = new FormatHistory(state);
         format = formats.inForce();
         preconditions = new Preconditions(state);
@@ -73,7 +75,7 @@ public final class Ledger {
         aging = new Aging(state.aging());
         grants = new Grants(state.grants(), state.signIns());
         approvals = new Approvals(state.approvals(), grants, format);
-        amendments = new LedgerAmendments(this, grants, preconditions, repeats);
+        amendments = new LedgerAmendments(this, grants, preconditions, files);
         backups = state.backups();
         archives = new Archives(state.archives());
         operations = new Operations(state.operations());
@@ -88,8 +90,8 @@ public final class Ledger {
                 stamps.lastMicros(),
                 announcedThrough(),
                 announcements.waiting().withoutHandles(),
-                owed.state(),
-                repeats.state(),
+                owed.state(format),
+                files.state(repeats.state(), format),
                 policy,
                 grants(),
                 placement,
@@ -295,22 +297,22 @@ public final class Ledger {
     }
 
     public List<Integer> chunksOf(String fileDigest) {
-        return repeats.chunksOf(fileDigest);
+        return files.chunksOf(fileDigest);
     }
 
     /** True only if the retention has forgotten all that was saved of a file. */
     public boolean hasForgotten(String fileDigest) {
-        return Math.max(repeats.savedThrough(fileDigest), savedBefore(5))
+        return Math.max(files.savedThrough(fileDigest), savedBefore(5))
                 <= policy.cutoff().records();
     }
 
     public Optional<ImportTrail> trailOf(String fileDigest) {
-        return repeats.trails().of(fileDigest);
+        return files.of(fileDigest);
     }
 
     /** True only if nobody else has saved a row of the same kind as these since their file's import began. */
     public boolean isAloneIn(String fileDigest, Events rows) {
-        return repeats.trails().isAlone(fileDigest, rows);
+        return files.isAlone(fileDigest, rows);
     }
 
     /** One that ends this long after the last entry was made, and so no later than this long from now. */
@@ -440,7 +442,7 @@ public final class Ledger {
 
     /** Whether remembering the chunk would keep the ledger within its bound. */
     public boolean hasRoomFor(Chunk chunk) {
-        return repeats.hasRoomFor(chunk);
+        return files.hasRoomFor(chunk, format);
     }
 
     private void save(byte[] packed, Ending ending, List<Change> changes) {
@@ -480,14 +482,14 @@ public final class Ledger {
         if (!isInTurn(batch.id().sender(), batch.id().sequence(), changes)) {
             return List.of();
         }
-        boolean isNew = batch.chunk() == null || repeats.take(batch.chunk());
+        boolean isNew = batch.chunk() == null || files.take(batch.chunk());
         var taken = isNew ? asSaved.apply(batch.events()) : new Events.Plain(List.of());
         var events = SavedEvents.of(lastPosition + 1, taken);
-        repeats.trails().note(taken, batch.chunk(), lastPosition);
+        files.note(taken, batch.chunk(), lastPosition);
         lastPosition += events.size();
         aging.onSaved(taken, lastPosition);
         if (LogRule.NOTES_WHAT_IS_FORGOTTEN.holdsIn(format) && isNew && batch.chunk() != null) {
-            repeats.onSaved(batch.chunk().fileDigest(), lastPosition);
+            files.onSaved(batch.chunk().fileDigest(), lastPosition, format);
         }
         events.forEachHandle((handle, last) -> parcels.onSaved(handle.parcel(), last));
         preconditions.note(writes.apply(taken), batch.chunk(), events, lastPosition);
@@ -530,9 +532,8 @@ public final class Ledger {
             when LogRule.ENDS_ORPHANED_REQUESTS.holdsIn(format) -> approvals.onRevoked(hash, saved.position());
             case Event.Operated(var operation) -> operations.add(operation);
             case Event.RetentionChanged(var retention) -> aging.set(retention);
-            case Event.ImportBegan(var digest, long position, var dialect) ->
-                repeats.begin(digest, Math.min(position, saved.position()), dialect);
-            case Event.ImportEnded(var digest) -> repeats.trails().end(digest);
+            case Event.ImportBegan began -> files.begin(began, saved.position(), format);
+            case Event.ImportEnded(var digest) -> files.end(digest);
             case Event.History _,
                     Event.Account _,
                     Event.Identifier _,

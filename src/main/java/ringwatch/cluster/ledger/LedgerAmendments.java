@@ -18,13 +18,13 @@ public final class LedgerAmendments {
     private final Ledger ledger;
     private final Grants grants;
     private final Preconditions preconditions;
-    private final Repeats repeats;
+    private final ImportedFiles files;
 
-    LedgerAmendments(Ledger ledger, Grants grants, Preconditions preconditions, Repeats repeats) {
+    LedgerAmendments(Ledger ledger, Grants grants, Preconditions preconditions, ImportedFiles files) {
         this.ledger = ledger;
         this.grants = grants;
         this.preconditions = preconditions;
-        this.repeats = repeats;
+        this.files = files;
     }
 
     /** Why no such batch may be saved now. The token must be in force, or null for that of the cluster's folder. */
@@ -99,7 +99,7 @@ public final class LedgerAmendments {
         var provider = ledger.provider();
         var tokens = grants.byHash();
         var chunk = batch.chunk();
-        boolean isOfNewFile = chunk != null && !repeats.hasChunkOf(chunk.fileDigest());
+        boolean isOfNewFile = chunk != null && !files.hasChunkOf(chunk.fileDigest());
         var saved = ledger.save(
                 batch,
                 events -> events instanceof Events.Plain(var plain)
@@ -125,7 +125,7 @@ public final class LedgerAmendments {
                                 signed.getFirst().signature(),
                                 changes));
             }
-        } else if (chunk != null && isOfNewFile && repeats.hasChunkOf(chunk.fileDigest())) {
+        } else if (chunk != null && isOfNewFile && files.hasChunkOf(chunk.fileDigest())) {
             ledger.saveOwn(new Event.FileImported(chunk.fileDigest(), chunk.fileName()), signature, changes);
         }
         if (LogRule.ENDS_ORPHANED_REQUESTS.holdsIn(ledger.format())

@@ -56,10 +56,33 @@ public record LedgerState(
         @Since(5) List<Operation> operations) {
 
     /** The counts of results, and the checks still owed. */
-    public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {}
+    public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {
+        boolean sharesPolicies() {
+            return owed.stream().anyMatch(debt -> debt.shares != Shares.NOTHING);
+        }
+    }
 
-    /** A check still owed. */
-    public record Debt(Subject subject, BatchId batch, Recorded recorded) {}
+    /** A check still owed. See {@link SharedPolicies} for its policy. */
+    public record Debt(
+            Subject subject,
+            BatchId batch,
+            Recorded recorded,
+            @Since(7) Shares shares) {
+        public Debt(Subject subject, BatchId batch, Recorded recorded) {
+            this(subject, batch, recorded, Shares.NOTHING);
+        }
+
+        Debt under(Policy policy, Shares other) {
+            return new Debt(new Subject(subject.position(), subject.transfer(), policy), batch, recorded, other);
+        }
+    }
+
+    /** What a debt takes from the one before it. Its own subject has a blank there. The order is part of the stored format. */
+    public enum Shares {
+        NOTHING,
+        RULES,
+        POLICY
+    }
 
     /** What the log has of an owed check so far. The first two kinds are the bytes of older releases. Add new ones at the end. */
     public sealed interface Recorded {
@@ -76,8 +99,9 @@ public record LedgerState(
     public record Seen(
             List<BatchId> batches,
             List<SeenFile> files,
-            @Since(4) List<FileTrail> trails) {
-        static final Seen NOTHING = new Seen(List.of(), List.of(), List.of());
+            @Since(4) List<FileTrail> trails,
+            @Since(7) List<String> dialects) {
+        static final Seen NOTHING = new Seen(List.of(), List.of(), List.of(), List.of());
 
         Stream<MadeUpFile> madeUpFiles() {
             return files.stream()
@@ -86,7 +110,9 @@ public record LedgerState(
         }
     }
 
-    public record FileTrail(String digest, ImportTrail trail) {}
+    /** Its dialect is the one with this number in {@link Seen}, from 1 on, or else the trail's own. */
+    public record FileTrail(
+            String digest, ImportTrail trail, @Since(7) int dialect) {}
 
     /** The chunks are the bits of a {@link java.util.BitSet}. Those of format 5 or later lie at or below {@code savedThrough}. */
     public record SeenFile(
@@ -148,7 +174,10 @@ public record LedgerState(
         var owed = decisions.owed.stream().map(debt -> {
             var transfer = ((Event.Live) change.apply(new Event.Live(debt.subject.transfer()))).transfer();
             return new Debt(
-                    new Subject(debt.subject.position(), transfer, debt.subject.policy()), debt.batch, debt.recorded);
+                    new Subject(debt.subject.position(), transfer, debt.subject.policy()),
+                    debt.batch,
+                    debt.recorded,
+                    debt.shares);
         });
         return with(
                 kept.stream()
@@ -188,7 +217,7 @@ public record LedgerState(
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh, and whose tokens are disabled. */
     public LedgerState restoredInto(ClusterConfig config, Grant furtherGrant) {
         var owed = decisions.owed.stream()
-                .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.recorded))
+                .map(debt -> new Debt(debt.subject, BatchId.INHERITED, debt.recorded, debt.shares))
                 .toList();
         // Every host must make the same ledger, and 0.3.0 did not list those of a backup of format 4.
         var sessions = config.firstFormat() >= 6 || FormatHistory.formatOf(this) >= 5
@@ -202,7 +231,7 @@ public record LedgerState(
                 announcedThrough,
                 kept,
                 new Decisions(decisions.liveTransfers, decisions.rows, decisions.alerts, owed),
-                new Seen(List.of(), seen.files, seen.trails),
+                new Seen(List.of(), seen.files, seen.trails, seen.dialects),
                 policy,
                 Stream.concat(grants.stream(), Stream.of(furtherGrant))
                         .filter(grant -> !grant.isSession())

@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import ringwatch.base.model.Policy;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Subject;
@@ -51,8 +52,10 @@ public final class OwedChecks {
         liveTransfers = state.liveTransfers();
         rows = state.rows();
         alerts = state.alerts();
+        var policy = Policy.DEFAULT;
         for (var debt : state.owed()) {
-            var page = debts.add(Block.of(debt.subject()), debt.batch());
+            policy = SharedPolicies.of(debt, policy);
+            var page = debts.add(Block.of(debt.under(policy, debt.shares()).subject()), debt.batch());
             switch (debt.recorded()) {
                 case Recorded.Nothing _ -> {}
                 case Recorded.Timeout(var row) -> restore(page, row);
@@ -208,14 +211,14 @@ public final class OwedChecks {
         });
     }
 
-    LedgerState.Decisions state() {
+    LedgerState.Decisions state(int format) {
         var owed = new ArrayList<Debt>(debts.size());
         debts.forEach(
                 0,
                 Long.MAX_VALUE,
                 (page, position) ->
                         owed.add(new Debt(page.block.subject(position), page.batch, recorded(page, position))));
-        return new LedgerState.Decisions(liveTransfers, rows, alerts, owed);
+        return new LedgerState.Decisions(liveTransfers, rows, alerts, SharedPolicies.toStore(owed, format));
     }
 
     private Recorded recorded(Page page, long position) {

@@ -71,15 +71,15 @@ public record CheckpointFile(Disk disk) {
 
     /** A crash at any line leaves facts that go with the file. */
     void write(Checkpoint checkpoint, FactStore facts) {
-        var last = disk.read(Checkpoint.FILE);
+        long last = fingerprint(disk.read(Checkpoint.FILE));
         var bytes = LABELLED.seal(checkpoint, FormatHistory.toStore(checkpoint.ledger()));
         long next = fingerprint(Optional.of(bytes));
-        label(facts, fingerprint(last), next);
+        label(facts, last, next);
         facts.flush();
         disk.replace(Checkpoint.FILE, bytes);
         // What is erased from now on may be needed by a replay from the last one.
         label(facts, next);
-        if (last.isEmpty()) {
+        if (last == fingerprint(Optional.empty())) {
             // Or the loss of this file would look like a first start, which deletes all runs.
             facts.flush();
         }

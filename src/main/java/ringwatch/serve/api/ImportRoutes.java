@@ -316,7 +316,8 @@ final class ImportRoutes {
     }
 
     private static Problem noRoom() {
-        return new Problem(413, "digest: the cluster remembers as many imported files as it can");
+        return new Problem(
+                413, "digest: the cluster remembers as many imported files as it can. `upgrade --finish` makes room");
     }
 
     private static Reply numbers(String name, List<Integer> numbers) {

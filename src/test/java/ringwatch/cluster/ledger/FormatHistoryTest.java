@@ -83,7 +83,7 @@ class FormatHistoryTest {
                 types[i] = parts[i].getType();
                 values[i] = parts[i].getAccessor().invoke(ledger.state());
                 if (values[i] instanceof LedgerState.Seen seen) {
-                    values[i] = new LedgerState.Seen(seen.batches(), List.of(files), List.of());
+                    values[i] = new LedgerState.Seen(seen.batches(), List.of(files), List.of(), List.of());
                 }
             }
             ledger.load(STATE.decode(

@@ -1,22 +1,22 @@
 package ringwatch.cluster.ledger;
 
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.ImportTrail;
+import ringwatch.cluster.ledger.RememberedFiles.File;
 
 /**
- * The {@link ImportTrail} of each file of reference data. A stretch lasts until someone else changes reference data, and all
- * are dropped when the import ends. So a file costs one position and its dialect for good.
+ * The saved chunks of each imported file, and its {@link ImportTrail}. A stretch of that lasts until someone else changes reference
+ * data, and all are dropped when the import ends.
  */
-final class ImportTrails {
-    private final Map<String, ImportTrail> trails = new TreeMap<>();
+final class ImportedFiles {
+    private final RememberedFiles files;
 
     /** The file that made the last change, if its trail is open. */
     private @Nullable String open;
@@ -24,30 +24,70 @@ final class ImportTrails {
     private final LastWriters ofAccounts = new LastWriters();
     private final LastWriters ofIdentifiers = new LastWriters();
     private final LastWriters ofFlags = new LastWriters();
-    private long bytes;
 
-    ImportTrails(LedgerState.Seen seen) {
-        seen.madeUpFiles().forEach(file -> file.ifTrail(this::put));
-        seen.trails().forEach(file -> put(file.digest(), file.trail()));
+    ImportedFiles(LedgerState.Seen seen) {
+        files = new RememberedFiles(seen);
+        open = files.withOpenTrail().orElse(null);
     }
 
     Optional<ImportTrail> of(String digest) {
-        return Optional.ofNullable(trails.get(digest));
+        return Optional.ofNullable(files.of(digest).trail());
     }
 
-    long bytes() {
-        return bytes;
+    boolean hasChunkOf(String digest) {
+        return !files.of(digest).chunks().isEmpty();
     }
 
-    /** The earliest position counts, and the first dialect. */
-    void begin(String digest, long position, @Nullable String dialect) {
+    List<Integer> chunksOf(String digest) {
+        return files.of(digest).chunks().stream().boxed().toList();
+    }
+
+    long savedThrough(String digest) {
+        return files.of(digest).savedThrough();
+    }
+
+    boolean hasRoomFor(Chunk chunk, int format) {
+        return LogRule.FORGETS_OLDEST_FILES.holdsIn(format) || files.hadRoomFor(chunk);
+    }
+
+    /** False if it was saved before. */
+    boolean take(Chunk chunk) {
+        var chunks = (BitSet) files.of(chunk.fileDigest()).chunks().clone();
+        boolean isNew = !chunks.get(chunk.number());
+        chunks.set(chunk.number());
+        files.change(chunk.fileDigest(), file -> new File(chunks, file.savedThrough(), file.trail()));
+        return isNew;
+    }
+
+    /** Something of the file has been saved. */
+    void onSaved(String digest, long lastPosition, int format) {
+        files.change(digest, file -> file.savedThrough(lastPosition));
+        if (LogRule.FORGETS_OLDEST_FILES.holdsIn(format)) {
+            files.forgetOldest();
+            open = open == null || of(open).isEmpty() ? null : open;
+        }
+    }
+
+    /**
+     * The earliest position counts, and the first dialect. Where an earlier release began a file is not known, so its remaining rows
+     * may replace nothing.
+     */
+    void begin(Event.ImportBegan began, long savedAt, int format) {
+        var digest = began.fileDigest();
+        if (!hasRoomFor(new Chunk(digest, 0), format)) {
+            return;
+        }
+        long position = hasChunkOf(digest) && of(digest).isEmpty() ? 0 : Math.min(began.position(), savedAt);
         var trail = of(digest).orElse(ImportTrail.from(position));
         put(
                 digest,
                 new ImportTrail(
                         Math.min(trail.began(), position),
                         trail.edges(),
-                        trail.dialect() == null ? dialect : trail.dialect()));
+                        trail.dialect() == null ? began.dialect() : trail.dialect()));
+        if (LogRule.FORGETS_OLDEST_FILES.holdsIn(format) && !hasChunkOf(digest)) {
+            onSaved(digest, savedAt, format);
+        }
     }
 
     void end(String digest) {
@@ -56,7 +96,7 @@ final class ImportTrails {
 
     /** Takes each batch that is saved, with the position before it. */
     void note(Events events, @Nullable Chunk chunk, long before) {
-        var file = chunk != null && trails.containsKey(chunk.fileDigest()) ? chunk.fileDigest() : null;
+        var file = chunk != null && of(chunk.fileDigest()).isPresent() ? chunk.fileDigest() : null;
         noteWriters(events, file, before);
         boolean changesHands = file == null ? open != null : !file.equals(open);
         if (changesHands && hasReferenceData(events)) {
@@ -77,10 +117,8 @@ final class ImportTrails {
                         .isPresent();
     }
 
-    List<LedgerState.FileTrail> state() {
-        return trails.entrySet().stream()
-                .map(file -> new LedgerState.FileTrail(file.getKey(), file.getValue()))
-                .toList();
+    LedgerState.Seen state(List<BatchId> batches, int format) {
+        return files.state(batches, LogRule.FORGETS_OLDEST_FILES.holdsIn(format));
     }
 
     private void noteWriters(Events events, @Nullable String file, long before) {
@@ -106,19 +144,12 @@ final class ImportTrails {
     }
 
     private void put(String digest, ImportTrail trail) {
-        var last = trails.put(digest, trail);
-        bytes += bytesOf(trail) - (last == null ? 0 : bytesOf(last));
+        files.change(digest, file -> file.with(trail));
         if (trail.isOpen()) {
             open = digest;
         } else if (digest.equals(open)) {
             open = null;
         }
-    }
-
-    private static long bytesOf(ImportTrail trail) {
-        return Repeats.DIGEST_BYTES
-                + (long) Long.BYTES * trail.edges().length
-                + (trail.dialect() == null ? 0 : trail.dialect().length());
     }
 
     private static boolean hasReferenceData(Events events) {
