@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,9 +30,17 @@ public final class BridgeCommand extends Printing {
             "heartbeat.interval.ms", "1000",
             "linger.ms", "0",
             "retry.backoff.ms", "5",
-            "fetch.max.wait.ms", "20",
-            "max.poll.records", "5000",
+            "fetch.max.wait.ms", "100",
             "metadata.max.age.ms", "5000");
+
+    /**
+     * The assignor spreads topics of one partition, and moves none for a new bank. Kafka bounds a fetch only before it is unpacked,
+     * so a poll takes few records.
+     */
+    private static final Map<String, String> FIXED = Map.of(
+            "partition.assignment.strategy", CooperativeStickyAssignor.class.getName(),
+            "auto.offset.reset", "none",
+            "max.poll.records", "10");
 
     @Command(name = "kafka", description = "Answers PREFIX.transfers.BANK in PREFIX.replies.BANK, for every bank.")
     void kafka(
@@ -47,9 +56,10 @@ public final class BridgeCommand extends Printing {
         var properties = new Properties();
         properties.putAll(TUNING);
         properties.putAll(kafka.properties());
-        // The group fences a bridge that has lost a partition, so each can have a transactional id of its own.
+        // The group fences a bridge that has lost a partition, so each can have transactional ids of its own.
         var settings = KafkaTarget.settingsOf(kafka.brokers, properties, kafka.prefix, "bridge." + UUID.randomUUID());
-        settings.putAll(Map.of("group.id", kafka.prefix + ".bridge", "auto.offset.reset", "none"));
+        settings.putAll(FIXED);
+        settings.put("group.id", kafka.prefix + ".bridge");
         var log = new Log(err());
         var token = tokenFile.isPresent() ? tokenFile.get() : tokenOfFolder(cluster, log);
         try (var client = new RingwatchClient(cluster.settings(token).withRetryFor(RETRY_FOR))) {
@@ -58,9 +68,7 @@ public final class BridgeCommand extends Printing {
                 try (var bridge = new KafkaBridge(settings, kafka.prefix, client, log)) {
                     bridge.run();
                 } catch (KafkaException | IllegalStateException e) {
-                    var explained = KafkaBridge.hasLostItsPlace(e)
-                            ? new Setback("Kafka: " + e.getMessage())
-                            : KafkaTarget.explain(e);
+                    var explained = KafkaTarget.explain(e);
                     if (!(explained instanceof Setback setback)) {
                         throw explained;
                     }

@@ -248,7 +248,7 @@ final class KafkaTopics implements AutoCloseable {
                 .orElse(COPIES);
     }
 
-    private static <T> T await(KafkaFuture<T> future) {
+    static <T> T await(KafkaFuture<T> future) {
         return future.toCompletionStage().toCompletableFuture().join();
     }
 }

@@ -351,7 +351,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** In a session of its own, like the nodes: Linux shares busy cores out by session, and would starve it. */
-    Running spawn(List<String> line) throws IOException {
+    public Running spawn(List<String> line) throws IOException {
         var out = Files.createTempFile(scratch, "command", ".out");
         var err = Files.createTempFile(scratch, "command", ".err");
         var process = QuickStart.of(

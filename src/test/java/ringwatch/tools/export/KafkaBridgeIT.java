@@ -98,7 +98,7 @@ class KafkaBridgeIT {
                 transfer("odd").replace("}", ",\"status\":200}"),
                 "{" + " ".repeat(500_000) + "}",
                 transfer("pretty").replace(",", ",\r\n  "),
-                transfer("pretty"),
+                "\uFEFF" + transfer("pretty"),
                 transfer("pretty").replace(":1}", ":2}"));
         values.forEach(value -> send(new ProducerRecord<>("bad.transfers.north", 0, "key", value)));
         var ofSouth = new ProducerRecord<>(
