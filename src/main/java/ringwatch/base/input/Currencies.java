@@ -18,8 +18,8 @@ public final class Currencies {
             .filter(code -> !code.equals("ALL"))
             .collect(Collectors.toUnmodifiableSet());
 
-    private static final Set<String> OTHER_UNITS =
-            NonValues.words("EURO EUROS YEN BTC ETH USDT USDC CENT CENTS PENCE MINOR MINORUNITS THOUSANDS MILLIONS");
+    private static final Set<String> OTHER_UNITS = NonValues.words("EURO EUROS YEN BTC ETH USDT USDC");
+    private static final Set<String> SCALES = NonValues.words("CENT CENTS PENCE MINOR MINORUNITS THOUSANDS MILLIONS");
 
     private static final Map<String, List<String>> OTHER_NAMES = Map.of(
             "EUR", List.of("\u20ac"),
@@ -40,6 +40,11 @@ public final class Currencies {
     /** Whether a word in upper case is a currency's code, or another unit in which money is counted. */
     public static boolean isUnit(String word) {
         return CODES.contains(word) || OTHER_UNITS.contains(word);
+    }
+
+    /** Whether a word in upper case is a part or a multiple of a currency's unit. */
+    public static boolean isScale(String word) {
+        return SCALES.contains(word);
     }
 
     /** Takes its code or number in ISO 4217, or its English name. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.time.ZoneId;
 import java.util.Currency;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Event;
@@ -29,6 +30,7 @@ public final class EventParser {
     public static final String RESEND_KEY = "resend_key";
 
     private static final int MAX_DECIMALS = 3;
+    private static final Set<String> REQUIRED = Set.of("id", "payer", "payee", "amount");
 
     private final Currency currency;
     private final ZoneId zone;
@@ -60,12 +62,16 @@ public final class EventParser {
     }
 
     /**
-     * As earlier releases took it: with any printable ids, any two letters as a country, and the earlier of two instants. Empty if it
+     * As earlier releases took it: with any printable ids, any two letters as a country, broken values as absent ones, and the earlier of two instants. Empty if it
      * is bad even so.
      */
     public Optional<Transfer> transferWithAnyNames(Fields row, String idPrefix) {
+        Fields withoutBroken = name -> {
+            var text = row.get(name);
+            return text != null && !REQUIRED.contains(name) && NonValues.isBroken(text) ? null : text;
+        };
         try {
-            return Optional.of(transfer(row, idPrefix, false));
+            return Optional.of(transfer(withoutBroken, idPrefix, false));
         } catch (BadInput _) {
             return Optional.empty();
         }
@@ -162,11 +168,14 @@ public final class EventParser {
         if (remove(row)) {
             throw new BadInput("remove", "true", "none: an account's row can be replaced, but not taken away");
         }
+        var country = row.get("country");
         return new Event.Account(
                 account,
                 customer == null ? null : Name.of(customer),
                 detail(row, "bank", Names::text),
-                optional(row, "country", Names::country));
+                country == null || country.isBlank() || NonValues.isNone(country)
+                        ? null
+                        : Names.country("country", country));
     }
 
     public Event.Identifier identifier(Fields row) {
@@ -215,7 +224,10 @@ public final class EventParser {
 
     private static boolean remove(Fields row) {
         var remove = row.get("remove");
-        return remove != null && !remove.isBlank() && !NonValues.isOneWordForNoDetail(remove) && bool("remove", remove);
+        return remove != null
+                && !NonValues.isAbsent("remove", remove)
+                && !NonValues.isOneWordForNoDetail(remove)
+                && bool("remove", remove);
     }
 
     private static Name accountName(Fields row, String field) {
@@ -233,7 +245,7 @@ public final class EventParser {
     /** A cell of spaces looks empty, and is: as a customer it would tie together every account that has one. */
     private static @Nullable String optional(Fields row, String field, BinaryOperator<String> normalise) {
         var text = row.get(field);
-        return text == null || text.isBlank() || NonValues.isNone(text) ? null : normalise.apply(field, text);
+        return text == null || NonValues.isAbsent(field, text) ? null : normalise.apply(field, text);
     }
 
     private static @Nullable String detail(Fields row, String field, BinaryOperator<String> normalise) {

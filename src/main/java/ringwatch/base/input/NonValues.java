@@ -18,6 +18,9 @@ public final class NonValues {
             #NV #NA #ND #YOK #HIÁNYZIK [OBJECTOBJECT] - -- --- ? \u2013 \u2014""");
     private static final Set<String> PLAIN_WORDS = words("NONE NIL NAN UNKNOWN UNDEFINED .");
 
+    /** Those of the above that a program writes for what it has failed to read or reckon. */
+    private static final Set<String> RENDERINGS = words("NAN UNDEFINED [OBJECTOBJECT]");
+
     /** These may be an account's id, but nobody shares them with a stranger on purpose. */
     private static final Set<String> NO_DETAILS = words("""
             NA OBJECTOBJECT EMPTY MISSING NODATA NOTKNOWN NOTSET NOTGIVEN UNAVAILABLE UNSPECIFIED N/D N.D. N/V K.A. KEINE
@@ -51,6 +54,23 @@ public final class NonValues {
     /** A mark or a word for "no value", in any letter case and with any spaces. */
     public static boolean isNone(String text) {
         return isMark(text) || isAmong(PLAIN_WORDS, text);
+    }
+
+    /**
+     * A spreadsheet's error, or what a program makes of a value that it could not render. It names nothing either, but a value was
+     * there and is lost.
+     */
+    public static boolean isBroken(String text) {
+        return isAmong(RENDERINGS, text) || (unpadded(text).startsWith("#") && isMark(text));
+    }
+
+    /** Whether an optional field has no value. Throws {@link BadInput} if it has a broken one. */
+    public static boolean isAbsent(String field, String text) {
+        boolean isNone = text.isBlank() || isNone(text);
+        if (isNone && isBroken(text)) {
+            throw new BadInput(field, text, "the value that this mark has replaced, or none at all");
+        }
+        return isNone;
     }
 
     /** Leaves out plain words, which someone may choose as the id of a transfer. Such an id links nothing. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,11 @@ final class Declarations {
     boolean isHarmless(String path) {
         var meaning = ofAnyValue.get(path);
         return meaning != null && meaning.field == null;
+    }
+
+    /** The field for which this is simply another name. */
+    Optional<String> fieldOf(String path) {
+        return Optional.ofNullable(ofAnyValue.get(path)).map(Meaning::field);
     }
 
     /** For a name that it {@link #has}. Throws {@link BadInput} if only other values are declared. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.TextRule;
@@ -18,12 +19,19 @@ final class FurtherFields {
     private static final int MAX_TEXTS = 64;
     private static final int MAX_TEXT_CHARS = 64;
 
+    /** Without one of these a row means something else, such as all the money. So a blank is judged as under the field's own name. */
+    private static final Set<String> NEVER_DROPPED = Set.of("amount", "time", "currency");
+
     /** A known field's value, and the name that it came under. */
     record Given(String name, JsonValue value) {}
 
     private final Schema schema;
     private final Declarations declared;
     private final Map<String, Given> byField = new HashMap<>();
+
+    /** These count only where no other name gives the field. */
+    private final Map<String, Given> blanks = new HashMap<>();
+
     private final List<String> unknown = new ArrayList<>();
     private final List<String> texts = new ArrayList<>();
     private @Nullable BadInput fault;
@@ -65,6 +73,11 @@ final class FurtherFields {
 
     private void take(String path, JsonValue value) {
         if (value.statesNothing()) {
+            if (!value.isNull()) {
+                declared.fieldOf(path)
+                        .filter(NEVER_DROPPED::contains)
+                        .ifPresent(field -> blanks.putIfAbsent(field, new Given(path, value)));
+            }
             return;
         }
         try {
@@ -83,7 +96,7 @@ final class FurtherFields {
 
     @Nullable
     Given givenFor(String field) {
-        return byField.get(field);
+        return byField.getOrDefault(field, blanks.get(field));
     }
 
     /** The short values of the outermost fields, whatever their names. */

@@ -35,7 +35,8 @@ record JsonValue(JsonToken token, String text) {
         return isNull()
                 || (token.isStructStart()
                         ? text.length() == 2
-                        : !equals(REPEATED) && (text.isBlank() || NonValues.isMark(text)));
+                        : !equals(REPEATED)
+                                && (text.isBlank() || (NonValues.isMark(text) && !NonValues.isBroken(text))));
     }
 
     /** Whether both are one value of this field. */

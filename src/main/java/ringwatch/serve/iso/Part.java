@@ -50,6 +50,7 @@ enum Part {
     PAYEE_BRANCH("CdtrAgt/BrnchId/Id"),
     PAYEE_BRANCH_LEI("CdtrAgt/BrnchId/LEI"),
     PAYEE_BRANCH_NAME("CdtrAgt/BrnchId/Nm"),
+    PAYEE_BRANCH_COUNTRY("CdtrAgt/BrnchId/PstlAdr/Ctry"),
     PAYEE_AGENT_COUNTRY("CdtrAgt/FinInstnId/PstlAdr/Ctry");
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.

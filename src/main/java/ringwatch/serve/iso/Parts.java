@@ -2,10 +2,12 @@ package ringwatch.serve.iso;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
@@ -15,6 +17,10 @@ import ringwatch.base.input.NonValues;
 final class Parts {
     private static final String NO_VALUE =
             "got an element or over " + XmlEvents.MAX_VALUE_CHARS + " characters, expected a value";
+    /** Where one of these is broken, another element must not stand in for it. */
+    private static final Set<Part> JUDGED_BY_PARSER = EnumSet.of(
+            Part.CREATED, Part.ACCEPTED, Part.NESTED_ACCEPTED, Part.PAYEE_BRANCH_COUNTRY, Part.PAYEE_AGENT_COUNTRY);
+
     private static final Step ROOT = new Step();
 
     static {
@@ -40,7 +46,8 @@ final class Parts {
         if (faults.containsKey(part)) {
             throw new BadInput(String.join(" or ", part.paths()) + ": " + faults.get(part));
         }
-        return firstValue(part);
+        var text = first(part);
+        return text != null && JUDGED_BY_PARSER.contains(part) && NonValues.isBroken(text) ? text : firstValue(part);
     }
 
     /** As {@link #get}, but also null for a filler. Telling one is dear and is asked for often, so the answer is kept. */

@@ -135,8 +135,12 @@ public final class Transaction implements Item {
         return accepted != null ? accepted : parts.get(Part.NESTED_ACCEPTED);
     }
 
-    /** From the agent's BIC, else its address, else its clearing system, whose code starts with its country's. */
+    /** From the branch's address, else the agent's BIC, else its address, else its clearing system, whose code starts with its country's. */
     private @Nullable String payeeCountry() {
+        var ofBranch = parts.get(Part.PAYEE_BRANCH_COUNTRY);
+        if (ofBranch != null) {
+            return ofBranch;
+        }
         var bic = parts.get(Part.PAYEE_BIC);
         var ofBic = bic == null ? "" : Accounts.countryOfBic(bic);
         if (!ofBic.isEmpty()) {

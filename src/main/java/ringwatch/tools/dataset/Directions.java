@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * runs as it is written, and a credit from {@code payee} to {@code payer}.
  *
  * @param debits each is {@code COLUMN=VALUE}, as is each credit
- * @param minus what a negative amount is. Any other amount is then the opposite
+ * @param minus what a negative amount is. One with no mark or a plus is then the opposite
  */
 public record Directions(Set<String> debits, Set<String> credits, Optional<Minus> minus) {
     static final Directions NONE = new Directions(Set.of(), Set.of(), Optional.empty());

@@ -1,5 +1,9 @@
 package ringwatch.tools.dataset;
 
+import java.io.IOException;
+import java.io.StreamTokenizer;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -120,7 +124,8 @@ public final class FileOptions {
     @Option(
             names = "--minus",
             paramLabel = "debit|credit|invalid",
-            description = "What a negative amount is. In a statement, any other amount is the opposite.")
+            description =
+                    "What a negative amount is. In a statement, one with no mark is the opposite. DR and CR speak for themselves.")
     private Optional<Directions.Minus> minus = Optional.empty();
 
     @Option(
@@ -142,14 +147,35 @@ public final class FileOptions {
         }
         var kept = new FileOptions();
         try {
-            new CommandLine(kept).setCaseInsensitiveEnumValuesAllowed(true).parseArgs("@" + file.toAbsolutePath());
-        } catch (CommandLine.PicocliException e) {
+            new CommandLine(kept)
+                    .setCaseInsensitiveEnumValuesAllowed(true)
+                    .setExpandAtFiles(false)
+                    .parseArgs(wordsIn(file));
+        } catch (CharacterCodingException _) {
+            throw new BadInput("--mapping " + file + ": expected UTF-8 text");
+        } catch (CommandLine.PicocliException | IOException e) {
             throw new BadInput(file + ": " + BadInput.shown(String.valueOf(e.getMessage())));
         }
         if (kept.mapping.isPresent()) {
             throw new BadInput(file + ": a mapping cannot name another");
         }
         return kept;
+    }
+
+    /** As picocli splits a file of arguments, which it cannot do behind a byte order mark. */
+    private static String[] wordsIn(Path file) throws IOException {
+        var tokens = new StreamTokenizer(new StringReader(Files.readString(file).replace("\uFEFF", "")));
+        tokens.resetSyntax();
+        tokens.wordChars(' ' + 1, 255);
+        tokens.whitespaceChars(0, ' ');
+        tokens.commentChar('#');
+        tokens.quoteChar('"');
+        tokens.quoteChar('\'');
+        var words = new ArrayList<String>();
+        while (tokens.nextToken() != StreamTokenizer.TT_EOF) {
+            words.add(tokens.sval);
+        }
+        return words.toArray(String[]::new);
     }
 
     private ReadOptions given(Currency currency) {

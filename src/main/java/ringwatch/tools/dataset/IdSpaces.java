@@ -120,8 +120,12 @@ final class IdSpaces {
 
     /** The indexes of those that have one. */
     private List<Integer> haveTwins(List<Transfer> transfers) {
-        var found =
-                stored.samePayments(transfers.stream().flatMap(this::twinsOf).toList());
+        var found = new HashSet<>(
+                stored.samePayments(transfers.stream().flatMap(this::twinsOf).toList()));
+        // A statement of two accounts has one payment as its bank's debit, and as a credit with no bank.
+        transfers.stream()
+                .filter(row -> hasBankColumn && !Subject.senderOf(row.id()).equals(Subject.HUB))
+                .forEach(found::add);
         return IntStream.range(0, transfers.size())
                 .filter(i -> !found.isEmpty() && twinsOf(transfers.get(i)).anyMatch(found::contains))
                 .boxed()

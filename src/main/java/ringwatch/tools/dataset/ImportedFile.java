@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import ringwatch.base.input.BadInput;
 import ringwatch.base.input.EventParser;
 import ringwatch.client.RingwatchClient;
 
@@ -47,9 +48,31 @@ final class ImportedFile {
     Reading resume(ReadOptions given, EventParser parser) throws IOException {
         var options = dialects.isEmpty() ? given : given.over(dialects.getLast().options());
         var stored = storedFor(given).or(() -> storedFor(options));
+        if (stored.isEmpty() && !dialects.isEmpty()) {
+            requireSameRows(given, dialects.getLast().options());
+        }
         return stored.isPresent()
                 ? readingOf(new Table(file, kind, stored.get(), parser), dialects.lastIndexOf(stored.get()))
                 : settle(options, parser);
+    }
+
+    /** With a column from elsewhere, such as the credits in place of the debits, other rows or directions may be meant. */
+    private void requireSameRows(ReadOptions given, ReadOptions earlier) {
+        var repeated = given.meanings().statements().toList();
+        var unrepeated = earlier.meanings()
+                .statements()
+                .filter(it -> repeated.stream().noneMatch(other -> Choice.areOfOneValue(it, other)))
+                .sorted()
+                .toList();
+        earlier.columns().forEach((column, source) -> {
+            if (!unrepeated.isEmpty()
+                    && !given.columns().getOrDefault(column, source).equals(source)) {
+                throw new BadInput(file.path() + ": not read, since an earlier import took " + column + " from "
+                        + BadInput.shown(source) + ", with options for "
+                        + BadInput.shown(String.join(" and ", unrepeated))
+                        + ". Give those again if they still hold, or give --new-dialect");
+            }
+        });
     }
 
     /** Goes by these options alone. Reference data needs a new reading if a later one may have replaced its rows. */

@@ -76,6 +76,7 @@ public final class Importer {
             if (each.table().file().hasChanged()) {
                 current = open(each.table().file().path(), each.table().kind(), request, run);
                 OpenQuestions.requireNone(current.openQuestions().stream().toList());
+                current.requireUnmovedIds();
                 current.begin(List.of(current));
             }
             BankIds.requireNoTwins(client, current.table(), request.options);
@@ -107,7 +108,7 @@ public final class Importer {
                     request.dataSet + " has none of accounts.csv, identifiers.csv, history.csv, high_risk.csv and"
                             + " flags.csv, plain or .gz");
         }
-        if (clean) {
+        if (!imports.isEmpty() || clean) {
             Table.requireOptionsApply(
                     request.options, imports.stream().map(TableImport::table).toList());
         }
@@ -116,6 +117,9 @@ public final class Importer {
             each.openQuestions().ifPresent(questions::add);
         }
         OpenQuestions.requireNone(questions);
+        for (var each : imports) {
+            each.requireUnmovedIds();
+        }
         return imports;
     }
 

@@ -1,6 +1,7 @@
 package ringwatch.tools.dataset;
 
 import java.io.IOException;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,7 +45,7 @@ final class OpenQuestions {
 
     private final Set<String> unsaidValues = new LinkedHashSet<>();
     private final List<String> others = new ArrayList<>();
-    private boolean watchesSigns;
+    private final Optional<DirectionDoubts> directionDoubts;
     private long rows;
 
     OpenQuestions(Table table, EventParser parser) throws IOException {
@@ -55,11 +56,14 @@ final class OpenQuestions {
         table.unreadPlaces()
                 .filter(place -> !meanings.ignoresOthers() && !ignored.contains(place))
                 .forEach(place -> unknown.put(place, new LinkedHashSet<>()));
+        directionDoubts = DirectionDoubts.of(
+                table,
+                table.unreadPlaces()
+                        .filter(place -> !unknown.containsKey(place))
+                        .toList());
         if (table.kind().hasValues()) {
-            // Under its own headers, a file itself says who pays.
-            watchesSigns = meanings.directions().equals(Directions.NONE)
-                    && Stream.of("payer", "payee").anyMatch(header::isPicked);
-            askAboutUnits(parser);
+            askAboutUnit(parser.currency());
+            askAboutZone(parser.zone());
         }
         if (needsNextRow()) {
             table.passOverFittingLines(line -> {
@@ -67,6 +71,7 @@ final class OpenQuestions {
                 return needsNextRow();
             });
         }
+        directionDoubts.flatMap(DirectionDoubts::question).ifPresent(others::add);
         unknown.entrySet()
                 .removeIf(column ->
                         isUnnamed(column.getKey()) && column.getValue().isEmpty());
@@ -125,7 +130,7 @@ final class OpenQuestions {
     }
 
     private boolean needsNextRow() {
-        return watchesSigns
+        return directionDoubts.isPresent()
                 || !table.states().places().isEmpty()
                 || !table.directions().places().isEmpty()
                 || (!unknown.isEmpty() && rows < SAMPLED_ROWS)
@@ -148,16 +153,7 @@ final class OpenQuestions {
                 .forEach(choice -> choice.unsaidIn(line)
                         .limit(Math.max(0, MAX_UNSAID_VALUES - unsaidValues.size()))
                         .forEach(unsaid -> unsaidValues.add(about(choice, unsaid))));
-        if (watchesSigns) {
-            var amount = header.sourceOf("amount").read(line, ":");
-            if (SignedAmount.in(amount).isPresent()) {
-                watchesSigns = false;
-                others.add("line " + line.number() + " has the amount \"" + BadInput.shown(amount)
-                        + "\", so this may be a statement. If negative amounts leave the payer's account and the others"
-                        + " enter it, give --minus debit; for the reverse, --minus credit. If every row runs from payer to"
-                        + " payee, give --minus invalid");
-            }
-        }
+        directionDoubts.ifPresent(doubts -> doubts.learn(line));
     }
 
     private String about(Choice choice, Choice.Unsaid unsaid) {
@@ -168,16 +164,30 @@ final class OpenQuestions {
                         .collect(Collectors.joining(" or "));
     }
 
-    /** A header that is picked may name a unit, as {@code amount_usd} and {@code Time (UTC)} do. That is not read, so it must be said. */
-    private void askAboutUnits(EventParser parser) {
-        if (!header.isPicked("currency")) {
-            wordInHeaderOf("amount", word -> isOtherUnit(word, parser.currency()))
+    /** A header such as {@code amount_usd} is not read. A column of currencies is no answer, since it may be another amount's. */
+    private void askAboutUnit(Currency currency) {
+        wordInHeaderOf("amount", Currencies::isScale)
+                .ifPresent(
+                        word -> others.add("the amount's header names " + word + ", and amounts are read only in whole "
+                                + currency + ", as 120.50. Write them so, under another header"));
+        if (!header.sourceOf("currency").isFixed()) {
+            wordInHeaderOf("amount", word -> isOtherUnit(word, currency))
                     .ifPresent(word -> others.add("the amount's header names " + word + ". If the amounts are in "
-                            + parser.currency() + " all the same, give --column \"currency='" + parser.currency()
-                            + "'\". If a column has their currency, give --column currency=NAME"));
+                            + currency + " all the same, give --column \"currency='" + currency + "'\""));
         }
-        if (!meanings.zones().containsKey("") && !header.isPicked(FileKind.TIME_ZONE)) {
-            boolean isUtc = parser.zone().normalized().equals(ZoneOffset.UTC);
+    }
+
+    /** Likewise for {@code Time (UTC)}, beside which a column of zones may be that of the payer's own clock. */
+    private void askAboutZone(ZoneId zone) {
+        var rowsZone = header.sourceOf(FileKind.TIME_ZONE);
+        if (!rowsZone.cells().isEmpty()) {
+            wordInHeaderOf("time", Zones::isAbbreviation)
+                    .ifPresent(
+                            word -> others.add(
+                                    "the time's header names " + word + ", and a column gives each row a"
+                                            + " zone. If the header is right, ignore that column and give --zone. If not, change the header"));
+        } else if (!rowsZone.isFixed() && !meanings.zones().containsKey("")) {
+            boolean isUtc = zone.normalized().equals(ZoneOffset.UTC);
             wordInHeaderOf("time", word -> Zones.isAbbreviation(word) && !(isUtc && word.matches("UTC|GMT")))
                     .ifPresent(word -> others.add("the time's header names " + word
                             + ". Say which zone the times are in, as in --zone UTC or --zone Europe/Berlin"));

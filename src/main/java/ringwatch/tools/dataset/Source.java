@@ -63,6 +63,11 @@ record Source(List<Piece> pieces) {
         return word.matches("'[^']+'") ? Optional.of(new Text(word.substring(1, word.length() - 1))) : Optional.empty();
     }
 
+    /** Whether the user gave one text for all rows. */
+    boolean isFixed() {
+        return !pieces.isEmpty() && pieces.stream().allMatch(Text.class::isInstance);
+    }
+
     List<Cell> cells() {
         return pieces.stream()
                 .filter(Cell.class::isInstance)

@@ -39,6 +39,31 @@ final class StoredRows {
         UNKNOWN
     }
 
+    /** All that makes two transfers one payment. The time is empty for one that is yet to be stamped. */
+    record Payment(String payer, String payee, long amountMinor, String time) {
+        static Payment of(Transfer row) {
+            return new Payment(
+                    row.payer().toString(),
+                    row.payee().toString(),
+                    row.amountMinor(),
+                    row.stamped() ? "" : Times.format(row.timeMicros()));
+        }
+
+        static Payment of(JsonNode stored) {
+            return new Payment(
+                    stored.required("payer").asString(),
+                    stored.required("payee").asString(),
+                    new BigDecimal(stored.required("amount").asString())
+                            .unscaledValue()
+                            .longValue(),
+                    stored.required("time").asString());
+        }
+
+        Payment withoutTime() {
+            return new Payment(payer, payee, amountMinor, "");
+        }
+    }
+
     private final RingwatchClient client;
     private final Semaphore lookups = new Semaphore(AT_ONCE);
 
@@ -81,6 +106,15 @@ final class StoredRows {
                         AT_ONCE, transfer -> Optional.of(transfer).filter(it -> isSamePayment(it, lookUp(it.id())))))
                 .flatMap(Optional::stream)
                 .collect(Collectors.toSet());
+    }
+
+    List<Optional<Payment>> paymentsUnder(List<Name> ids) {
+        return ids.stream()
+                .gather(Gatherers.mapConcurrent(AT_ONCE, this::lookUp))
+                .map(reply -> Optional.of(reply)
+                        .filter(it -> !isAbsent(it))
+                        .map(it -> Payment.of(it.orThrow().json())))
+                .toList();
     }
 
     private Reply lookUp(Name id) {
@@ -150,10 +184,7 @@ final class StoredRows {
         return hasAccount(stored, "payer", transfer.payer())
                 && hasAccount(stored, "payee", transfer.payee())
                 && has(stored, "time", Times.format(transfer.timeMicros()))
-                && new BigDecimal(stored.required("amount").asString())
-                                .unscaledValue()
-                                .longValue()
-                        == transfer.amountMinor();
+                && Payment.of(stored).amountMinor == transfer.amountMinor();
     }
 
     private static State stateOf(Event.Account row, Reply reply) {

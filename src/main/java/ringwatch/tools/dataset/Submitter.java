@@ -48,8 +48,10 @@ public final class Submitter {
     /** Tells whether every transfer was saved. */
     public boolean submit(ReadOptions options) {
         try {
-            new TransferReader(file, parser, this::add, listener::problem)
-                    .read(options, table -> BankIds.requireNoTwins(client, table, options));
+            new TransferReader(file, parser, this::add, listener::problem).read(options, table -> {
+                BankIds.requireNoTwins(client, table, options);
+                LineIds.requireUnmoved(client, table);
+            });
         } catch (BadInput e) {
             flush();
             throw e;

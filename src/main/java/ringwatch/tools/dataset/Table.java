@@ -62,9 +62,11 @@ public final class Table {
     static void requireOptionsApply(ReadOptions options, Collection<Table> tables) {
         options.meanings().statements().forEach(statement -> {
             var column = Choice.columnOf(statement);
+            boolean isDirection = options.meanings().directions().statements().anyMatch(statement::equals);
             if (tables.stream()
+                    .filter(table -> !isDirection || table.kind.hasValues())
                     .allMatch(table -> table.header().placesOf(column).isEmpty())) {
-                throw new BadInput(statement + ": no file has a column " + column);
+                throw new BadInput(statement + ": no file has a column " + column + ", of those that can be read");
             }
         });
         options.headerLines().forEach((name, line) -> {
@@ -179,7 +181,9 @@ public final class Table {
     }
 
     private static Event inItsBank(Event.History row, @Nullable String cell) {
-        var bank = cell == null || NonValues.isNoDetail(cell) ? "" : NonValues.unpadded(cell);
+        var bank = cell == null || NonValues.isAbsent(FileKind.BANK, cell) || NonValues.isNoDetail(cell)
+                ? ""
+                : NonValues.unpadded(cell);
         if (bank.isEmpty()) {
             return row;
         } else if (bank.contains(":")) {

@@ -95,9 +95,7 @@ final class TableImport {
      * and none of it is sent.
      */
     Optional<OpenQuestions> openQuestions() throws IOException {
-        if (saved.exists() && table.dialect().isClosed()) {
-            return Optional.empty();
-        }
+
         var questions = Optional.of(table.openQuestions()).filter(OpenQuestions::anyOpen);
         var earlier = Stream.concat(Stream.of(saved), earlierReleases.stream().map(OtherReading::saved))
                 .filter(it -> !it.numbers().isEmpty())
@@ -106,6 +104,13 @@ final class TableImport {
             allStored = countIfAllStored(earlier.get());
         }
         return questions.filter(_ -> allStored.isEmpty());
+    }
+
+    /** The lines of a file that was begun before have not moved. */
+    void requireUnmovedIds() throws IOException {
+        if (!saved.exists()) {
+            LineIds.requireUnmoved(run.client, table);
+        }
     }
 
     private OptionalLong countIfAllStored(SavedChunks earlier) throws IOException {

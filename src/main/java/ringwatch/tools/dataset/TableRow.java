@@ -47,11 +47,11 @@ public final class TableRow implements Fields {
         var signed = meanings().directions().goBySign()
                 ? SignedAmount.in(table.header().sourceOf("amount").read(record, ":"))
                 : Optional.<SignedAmount>empty();
-        boolean isCreditBySign = meanings().directions().goBySign()
-                && signed.filter(SignedAmount::isNegative).isPresent()
-                        == meanings().directions().minus().equals(Optional.of(Directions.Minus.CREDIT));
+        boolean isCreditBySign = signed.flatMap(
+                        it -> meanings().directions().minus().map(it.mark()::isCredit))
+                .orElse(false);
         boolean isCredit = isCreditBySign || table.directions().goesOtherWay(record);
-        doubt = doubtIn(record, isCredit, isCreditBySign);
+        doubt = doubtIn(record, isCredit, signed.isPresent() && !isCreditBySign);
         cells = new String[table.header().sources().size()];
         for (int i = 0; i < cells.length; i++) {
             var column = table.kind().columns().get(i);
@@ -165,22 +165,21 @@ public final class TableRow implements Fields {
                 : table.plain(name, text);
     }
 
-    /** A statement's payee is the other party, and so is the payee's country. A credit's payee is the statement's own account. */
+    /** A statement's payee and country are the other party's, and its bank is its own. A credit is paid the other way, by an unknown bank. */
     private Source sourceInCredit(String column) {
         return switch (column) {
             case "payer" -> table.header().sourceOf("payee");
             case "payee" -> table.header().sourceOf("payer");
-            case "payee_country" -> Source.NONE;
+            case "payee_country", FileKind.BANK -> Source.NONE;
             default -> table.header().sourceOf(column);
         };
     }
 
-    private @Nullable String doubtIn(CsvLines.Line record, boolean isCredit, boolean isCreditBySign) {
+    private @Nullable String doubtIn(CsvLines.Line record, boolean isCredit, boolean isDebitBySign) {
         if (table.states().hasUnsaidIn(record) || table.directions().hasUnsaidIn(record)) {
             return "no option says what its state or direction means";
         }
-        boolean isDebit = table.directions().goesUsualWay(record)
-                || (meanings().directions().goBySign() && !isCreditBySign);
+        boolean isDebit = table.directions().goesUsualWay(record) || isDebitBySign;
         return isCredit && isDebit ? "it is both a debit and a credit, by its columns or its sign" : null;
     }
 

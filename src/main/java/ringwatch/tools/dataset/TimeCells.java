@@ -56,7 +56,7 @@ public final class TimeCells {
 
     /** Gives a plain time that has no offset that of its row's zone, or else of the file's. */
     String inItsZone(String time, String rowsZone) {
-        if (!rowsZone.isBlank() && !NonValues.isNone(rowsZone)) {
+        if (!NonValues.isAbsent(FileKind.TIME_ZONE, rowsZone)) {
             return inZone(time, FileKind.TIME_ZONE, options.meanings().zoneOf(NonValues.unpadded(rowsZone)));
         }
         var zone = options.meanings().zones().get("");

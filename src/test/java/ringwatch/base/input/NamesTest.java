@@ -69,18 +69,13 @@ class NamesTest {
                 "\\N",
                 "N/A",
                 "n/a",
-                "#N/A",
                 "NOTPROVIDED",
                 "Not Provided",
                 "NULL",
                 "None",
-                "nan",
                 "-",
                 "N/A                                ",
                 "\u00a0UNKNOWN\u00a0",
-                "#NV",
-                "#WERT!",
-                "#N/D",
                 "(Leer)",
                 ".",
                 "NOTAVAIL"
@@ -91,6 +86,24 @@ class NamesTest {
         assertThat(parser.transfer(row("time", none, "currency", none, "payee_country", none)))
                 .isEqualTo(parser.transfer(row()));
         assertNamesNothing(none, "a mark for none");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"#N/A", "nan", "#NV", "#WERT!", "#N/D", "########", " #VALUE! ", "[object Object]", "undefined"})
+    void aBrokenValueIsRefusedWhereItsAbsenceWouldMeanSomething(String broken) {
+        for (var field : List.of("time", "amount", "currency", "payee_country", "resend_key")) {
+            assertThatThrownBy(() -> parser.transfer(row(field, broken))).hasMessageStartingWith(field + ": got");
+        }
+        assertThatThrownBy(() -> parser.transfer(row("time", "2027-01-05 10:00", "time_zone", broken)))
+                .hasMessageStartingWith("time_zone: got");
+        assertThatThrownBy(() -> parser.account(row("remove", broken))).hasMessageStartingWith("remove: got");
+        assertThat(parser.account(row("customer", broken, "bank", broken, "country", broken)))
+                .isEqualTo(new Event.Account(Name.of("A"), null, null, null));
+        assertThat(parser.transferWithAnyNames(row("time", broken, "currency", broken), ""))
+                .as("to find the row of one that an earlier release saved")
+                .contains(parser.transfer(row()));
+        assertNamesNothing(broken, "a mark for none");
     }
 
     @ParameterizedTest

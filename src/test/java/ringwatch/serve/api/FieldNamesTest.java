@@ -8,12 +8,15 @@ import static ringwatch.serve.api.ClosedSchemaTest.transferWith;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.Currency;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.TextRule;
@@ -86,6 +89,35 @@ class FieldNamesTest {
         served.admin.submit(transferWith(fields)).isProblem(400, detail);
 
         assertThat(served.node.saved).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"''", "' '", "'N/A'", "'#VALUE!'", "{}", "[]"})
+    void aBlankAmountUnderADeclaredNameDoesNotReturnEverything(String blank) {
+        var declared = new Declarations("{\"refund\":\"amount\"}", Declarations.Scope.OUTCOME);
+        var json = Caller.quoted("{'outcome':'returned','id':'R1','refund':" + blank + "}")
+                .getBytes(UTF_8);
+        var parser = new EventParser(Currency.getInstance("EUR"), ZoneOffset.UTC);
+
+        assertThatThrownBy(() -> parser.amountIfAny(new JsonRow(Schema.OUTCOME, declared).read(json, 0, json.length)))
+                .hasMessageStartingWith("amount: got");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'at':'########'", "'at':'[object Object]'", "'at':{}", "'ccy':'#N/A'", "'way':'#REF!'"})
+    void aBrokenValueUnderADeclaredNameIsRefused(String field) {
+        declare("{'at':'time','ccy':'currency','way':{'out':null}}");
+
+        served.admin.submit(transferWith(field)).isProblem(400, field.split("'", 3)[1]);
+
+        assertThat(served.node.saved).isEmpty();
+    }
+
+    @Test
+    void aBlankGivesWayToAnotherNameOfItsField() {
+        declare("{'value':'amount','at':'time'}");
+
+        assertThat(saved("'value':'','at':''")).matches(it -> it.amountMinor() == 500 && it.stamped());
     }
 
     @Test

@@ -104,6 +104,23 @@ class Pacs008ReaderTest {
     }
 
     @Test
+    void aPayeeIsInTheCountryOfItsBranch() {
+        var atBranch = MESSAGE.replace("</CdtrAgt>", "<BrnchId><PstlAdr><Ctry>MM</Ctry></PstlAdr></BrnchId></CdtrAgt>");
+        var withNoBic = atBranch.replace("<BICFI>BNPAFRPP</BICFI>", "<ClrSysMmbId><MmbId>7</MmbId></ClrSysMmbId>");
+
+        assertThat(List.of(atBranch, withNoBic))
+                .map(xml -> read(xml).getFirst().payeeCountry())
+                .containsOnly("MM");
+        assertRefused(atBranch.replace(">MM<", ">#REF!<"), "payee_country");
+    }
+
+    @Test
+    void noOtherTimeStandsInForABrokenOne() {
+        assertRefused(MESSAGE.replace("<DbtrAcct>", "<AccptncDtTm>#VALUE!</AccptncDtTm><DbtrAcct>"), "time");
+        assertRefused(MESSAGE.replace("2027-01-05T10:00:00Z", "[object Object]"), "time");
+    }
+
+    @Test
     void anAccountIsItsIbanWhereverThatStandsElseItsNumberAtItsAgent() {
         assertThat(List.of(
                         MESSAGE.replace("4711", "DE29100000000000000088"),

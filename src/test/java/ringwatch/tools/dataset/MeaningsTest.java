@@ -247,7 +247,7 @@ class MeaningsTest extends ImportStory {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"amount_usd", "Amount ($)", "amountCents"})
+    @ValueSource(strings = {"amount_usd", "Amount ($)"})
     void anotherUnitInAPickedAmountsHeaderMustBeAnswered(String name) throws IOException {
         writeHistory(name + ",Amount (€)", "7,9");
 
@@ -255,6 +255,56 @@ class MeaningsTest extends ImportStory {
                 .hasMessageContaining("currency='EUR'");
         assertThat(load("--column=amount=Amount (€)", "--ignore-other-columns")).isTrue();
         assertThat(savedLegs()).containsExactly("A>B 900");
+    }
+
+    @ParameterizedTest
+    @CsvSource(quoteCharacter = '`', textBlock = """
+            amount_cents, ccy,   names CENTS
+            amountCents,  'EUR', names CENTS
+            amount_usd,   ccy,   names USD
+            """)
+    void noCurrencyAnswersForCentsAndNoColumnForAnotherCurrency(String name, String currency, String cause)
+            throws IOException {
+        writeHistory(name + ",ccy", "12050,EUR");
+
+        assertThatThrownBy(() ->
+                        load("--column=amount=" + name, "--column=currency=" + currency, "--ignore-other-columns"))
+                .hasMessageContaining(cause);
+        assertThat(saved).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tz", "time_zone"})
+    void aColumnOfZonesDoesNotMoveTimesWhoseHeaderNamesOne(String column) throws IOException {
+        writeHistory("Time (UTC)," + column, "2026-06-13 12:00,Asia/Tokyo");
+
+        assertThatThrownBy(() -> load("--column=time=#6", "--column=time_zone=" + column, "--zone=UTC"))
+                .hasMessageContaining("names UTC");
+        load("--column=time=#6", "--ignore-column=" + column);
+
+        assertThat(savedClockTimes()).containsExactly("12:00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"currency, #N/A", "time_zone, #REF!", "bank, #VALUE!", "payee_country, [object Object]"})
+    void aBrokenCellIsABadRow(String column, String cell) throws IOException {
+        writeHistory(column, cell, "N/A");
+
+        assertThat(load()).isFalse();
+
+        assertThat(savedIds()).containsExactly("H1");
+        assertThat(problems).first().asString().contains(column + ": got");
+    }
+
+    @Test
+    void aMappingMayBeginWithAByteOrderMark() throws IOException {
+        var mapping =
+                Files.writeString(dir.resolve("mapping.txt"), "\uFEFF--column 'payee_country=Empf\u00e4nger'\r\n");
+        writeHistory("Empf\u00e4nger", "KP");
+
+        assertThat(load("--mapping=" + mapping)).isTrue();
+
+        assertThat(savedTransfers()).map(Transfer::payeeCountry).containsExactly("KP");
     }
 
     @Test
