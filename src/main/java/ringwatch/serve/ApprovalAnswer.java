@@ -16,6 +16,7 @@ import ringwatch.base.model.Guarded;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.SenderView;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
@@ -77,7 +78,9 @@ public record ApprovalAnswer(
 
     private CompletableFuture<Fate> judge(Approvals.Entry entry, int triesLeft) {
         var request = entry.request();
-        var bar = request.barTo(sender.name(), sender.role(), approves, service.format());
+        // The ledger of an earlier format may let more pass than a node does.
+        var bar = request.barTo(sender.name(), sender.role(), approves, service.format())
+                .or(() -> request.barTo(sender.name(), sender.role(), approves, Formats.NEWEST));
         if (bar.isPresent()) {
             return completedFuture(new Fate.Forbidden(bar.get()));
         } else if (entry.status() != Approvals.Status.WAITING) {
@@ -127,17 +130,31 @@ public record ApprovalAnswer(
         });
     }
 
-    private CompletableFuture<Fate> judgeOutcome(ApprovalRequest request, PaymentOutcome outcome, IfSound then) {
-        var verb = outcome.undoes() ? Action.Verb.REJECT : Action.Verb.RELEASE;
-        return after(service.casework().standings(List.of(outcome.transfer())), found -> {
-            if (found.isEmpty() || found.getFirst().file().position() != outcome.transferPosition()) {
+    private CompletableFuture<Fate> judgeOutcome(ApprovalRequest request, PaymentOutcome asked, IfSound then) {
+        return after(service.casework().standings(List.of(asked.transfer())), found -> {
+            if (found.isEmpty() || found.getFirst().file().position() != asked.transferPosition()) {
                 return completedFuture(FORGOTTEN);
             }
             var standing = found.getFirst();
-            return OutcomeRules.barToApproval(outcome, standing.file())
-                    .or(() -> viewOn(request).missed(standing.bearings(), verb))
-                    .map(ApprovalAnswer::refused)
-                    .orElseGet(() -> then.on(standing.precondition(verb)));
+            return after(
+                    service.casework().lookups().withAllOutcomes(standing.file()),
+                    file -> switch (OutcomeRules.judgeAgain(asked, file, service.format())) {
+                        // A node of format 6 may believe the effect that its request has stored.
+                        case OutcomeRules.Verdict.New(var now)
+                        when service.format() < 7 && now.undoes() != asked.undoes() ->
+                            refused("other outcomes have changed its effect since. Decline it, and have it sent again");
+                        case OutcomeRules.Verdict.New(var now) -> {
+                            var verb = now.undoes() ? Action.Verb.REJECT : Action.Verb.RELEASE;
+                            yield viewOn(request)
+                                    .missed(standing.bearings(), verb)
+                                    .map(ApprovalAnswer::refused)
+                                    .orElseGet(() -> then.on(standing.precondition(verb)));
+                        }
+                        case OutcomeRules.Verdict.Resent _ -> refused("that outcome has been saved since");
+                        case OutcomeRules.Verdict.Contradicts(var cause) -> refused(cause);
+                        case OutcomeRules.Verdict.NoSuchReturn _, OutcomeRules.Verdict.Forestalls _ ->
+                            refused("the transfer has no such return");
+                    });
         });
     }
 

@@ -1,46 +1,44 @@
 package ringwatch.serve;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.model.Action;
-import ringwatch.base.model.Alert;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.PaymentOutcome.Kind;
 import ringwatch.base.model.Precondition;
-import ringwatch.base.model.Reason;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Author;
 import ringwatch.pipeline.ingest.Receipt;
-import ringwatch.pipeline.sink.Movement;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.casework.Casework;
-import ringwatch.serve.casework.History;
-import ringwatch.serve.casework.OutcomeHistory;
 import ringwatch.serve.casework.OutcomeRules;
 import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.query.Read;
+import ringwatch.store.Aliases;
 
 /**
  * Finds the transfers that some lines are about, and saves their outcomes and reports of fraud, each transfer's outcomes in order. They are offered on the precondition that those
@@ -51,7 +49,12 @@ public final class OutcomeRequest {
     private static final int PART_IDS = 2000;
 
     private static final int MAX_TRIES = 10;
-    private static final int TRACES_AT_ONCE = 8;
+
+    /** A line saves at most two. */
+    private static final int MOST_EVENTS = 2 * PART_IDS;
+
+    /** The right of a sender who always has it. */
+    public static final Supplier<CompletionStage<Precondition>> ANYHOW = () -> completedFuture(Precondition.NONE);
 
     /**
      * One statement about a transfer.
@@ -89,11 +92,15 @@ public final class OutcomeRequest {
     /** Only the lines of one part have their ids at a time. */
     private record Asked(int index, Line line, List<Name> ids) {}
 
+    /** The returns of one payment that one message has under one id. */
+    private record Twins(int sending, long transferPosition, String id) {}
+
     private final Service service;
     private final List<Line> lines;
     private final Grant sender;
     private final Author author;
-    private final Precondition premise;
+    private final Supplier<CompletionStage<Precondition>> right;
+    private final FraudReports reports;
     private final Executor executor;
     private final SortedMap<Integer, Fate> fates = new TreeMap<>();
 
@@ -106,9 +113,21 @@ public final class OutcomeRequest {
     /** The ledger objects to a whole part if its outcomes that need a second approval cannot wait for it. */
     private @Nullable Receipt barToWaiting;
 
+    /** For each, the numbers among them of the lines at some indexes. */
+    private final Map<Twins, Map<Integer, Integer>> twins = new HashMap<>();
+
+    /** A transfer with very many outcomes, which the next part reads whole. */
+    private @Nullable Name crowded;
+
     private OutcomeRequest(
-            Service service, List<Line> lines, Grant sender, Author author, Precondition premise, Executor executor) {
-        this.premise = premise;
+            Service service,
+            List<Line> lines,
+            Grant sender,
+            Author author,
+            Supplier<CompletionStage<Precondition>> right,
+            Executor executor) {
+        this.right = right;
+        this.reports = new FraudReports(service, sender, executor);
         this.service = service;
         this.lines = lines;
         this.sender = sender;
@@ -120,13 +139,18 @@ public final class OutcomeRequest {
     /** Gives each line's fate. Its steps run on the executor, one after another. */
     public static CompletableFuture<List<Fate>> save(
             Service service, List<Line> lines, Grant sender, Author author, Executor executor) {
-        return save(service, lines, sender, author, Precondition.NONE, executor);
+        return save(service, lines, sender, author, ANYHOW, executor);
     }
 
-    /** The same, while what gives the sender her right still holds. */
+    /** The same, while what gives the sender her right still holds. That is read anew for each try. */
     public static CompletableFuture<List<Fate>> save(
-            Service service, List<Line> lines, Grant sender, Author author, Precondition premise, Executor executor) {
-        return new OutcomeRequest(service, lines, sender, author, premise, executor).saveNextPart(MAX_TRIES);
+            Service service,
+            List<Line> lines,
+            Grant sender,
+            Author author,
+            Supplier<CompletionStage<Precondition>> right,
+            Executor executor) {
+        return new OutcomeRequest(service, lines, sender, author, right, executor).saveNextPart(MAX_TRIES);
     }
 
     private CompletableFuture<List<Fate>> saveNextPart(int triesLeft) {
@@ -142,18 +166,70 @@ public final class OutcomeRequest {
         if (part.isEmpty()) {
             return completedFuture(List.copyOf(fates.values()));
         }
-        return service.casework()
-                .filesWithAliases(List.copyOf(ids))
-                .thenComposeAsync(
-                        read -> switch (read) {
-                            case Read.Found<Casework.Files>(var found) ->
-                                new Part(part, found).traceAndOffer(triesLeft);
-                            case Read.Unavailable<Casework.Files>(var cause) ->
-                                giveUp(Set.of(), new Receipt.Refused(cause));
-                            case Read.Missing<Casework.Files> _ ->
-                                throw new IllegalStateException("No files were found");
-                        },
-                        executor);
+        return right.get()
+                .thenCompose(premise -> after(waitingReturnsFor(part), returns -> {
+                    var waiting = returns.toList();
+                    waiting.stream()
+                            .filter(it -> ids.contains(aliasOf(it)))
+                            .map(PaymentOutcome::transfer)
+                            .toList()
+                            .forEach(ids::add);
+                    return after(
+                            filesOf(List.copyOf(ids)),
+                            found -> new Part(part, found, waiting).offer(premise, triesLeft));
+                }))
+                .toCompletableFuture();
+    }
+
+    /** They are read before the files, so one that is approved meanwhile is among those. */
+    private CompletableFuture<Read<Stream<PaymentOutcome>>> waitingReturnsFor(List<Asked> part) {
+        return part.stream()
+                        .anyMatch(asked -> asked.line.wish != null && asked.line.wish.kind() == Kind.RETURN_REJECTED)
+                ? service.casework().lookups().waitingReturns()
+                : completedFuture(new Read.Found<>(Stream.empty()));
+    }
+
+    private CompletableFuture<Read<Casework.Files>> filesOf(List<Name> ids) {
+        return Read.after(
+                service.casework().filesWithAliases(ids),
+                found -> found.items().stream()
+                        .filter(file -> file.transfer().id().equals(crowded))
+                        .findFirst()
+                        .map(file -> Read.after(service.casework().lookups().withAllOutcomes(file), whole -> {
+                            var items = Stream.concat(
+                                    found.items().stream().filter(it -> it.position() != whole.position()),
+                                    Stream.of(whole));
+                            return completedFuture(new Read.Found<>(new Casework.Files(
+                                    items.toList(), found.aliases(), found.readAt(), found.announcedThrough())));
+                        }))
+                        .orElseGet(() -> completedFuture(new Read.Found<>(found))));
+    }
+
+    private <T> CompletableFuture<List<Fate>> after(
+            CompletableFuture<Read<T>> query, Function<T, CompletableFuture<List<Fate>>> next) {
+        return query.thenComposeAsync(
+                read -> switch (read) {
+                    case Read.Found<T>(T value) -> next.apply(value);
+                    case Read.Unavailable<T>(var cause) -> giveUp(Set.of(), new Receipt.Refused(cause));
+                    case Read.Missing<T> _ -> throw new IllegalStateException("No files were found");
+                },
+                executor);
+    }
+
+    private static Name aliasOf(PaymentOutcome returned) {
+        return Aliases.ofReturn(returned.message(), returned.returnId());
+    }
+
+    /** One message holds no resend, so a further return in it under the same id gets a number. */
+    private OutcomeRules.Wish apartFromTwins(OutcomeRules.Wish wish, int index, TransferFile file) {
+        if (wish.kind() != Kind.RETURNED || wish.sending() == 0) {
+            return wish;
+        }
+        var numbers = twins.computeIfAbsent(
+                new Twins(wish.sending(), file.position(), wish.returnIds().getFirst()), _ -> new HashMap<>(2));
+        numbers.putIfAbsent(index, numbers.size() + 1);
+        int number = Objects.requireNonNull(numbers.get(index));
+        return number == 1 ? wish : wish.asTwin(number);
     }
 
     /** No later part is tried, so no line overtakes an earlier one. */
@@ -167,31 +243,32 @@ public final class OutcomeRequest {
     private final class Part {
         private final Map<Name, TransferFile> files = new HashMap<>();
         private final Map<Name, List<Name>> aliases;
-        private final Map<Long, OutcomeHistory> grown = new LinkedHashMap<>();
+        private final Map<Long, List<PaymentOutcome>> waitingReturns;
         private final List<Event> events = new ArrayList<>();
         private final Map<Integer, Fate> judged = new HashMap<>();
         private final Set<Precondition.Thing> reads = new LinkedHashSet<>();
         private final Set<Long> mayWait = new HashSet<>();
 
-        /** For the reports that raise an alert, by their indexes among the events. */
-        private final NavigableMap<Integer, TransferFile> untraced = new TreeMap<>();
-
         private final long readAt;
         private final long announcedThrough;
         private final long nowMicros = service.nowMicros();
 
-        Part(List<Asked> part, Casework.Files found) {
+        Part(List<Asked> part, Casework.Files found, List<PaymentOutcome> waiting) {
             readAt = found.readAt();
             announcedThrough = found.announcedThrough();
             found.items().forEach(file -> files.put(file.transfer().id(), file));
-            aliases = found.aliases();
+            aliases = new HashMap<>(found.aliases());
+            waitingReturns = waiting.stream().collect(groupingBy(PaymentOutcome::transferPosition));
+            waiting.forEach(this::noteAlias);
+            crowded = null;
             for (var asked : part) {
-                find(asked.line, asked.ids).ifPresent(fate -> judged.put(asked.index, fate));
+                find(asked).ifPresent(fate -> judged.put(asked.index, fate));
             }
         }
 
         /** Empty if the next part must judge the line. */
-        private Optional<Fate> find(Line line, List<Name> ids) {
+        private Optional<Fate> find(Asked asked) {
+            var ids = asked.ids;
             var known = Stream.concat(
                             ids.stream(), ids.stream().flatMap(id -> aliases.getOrDefault(id, List.of()).stream()))
                     .distinct()
@@ -201,133 +278,77 @@ public final class OutcomeRequest {
             if (known.isEmpty()) {
                 return Optional.of(new Fate.Unmatched(Sought.Choice.None.UNKNOWN.cause()));
             }
-            return switch (line.sought.among(known, aliases)) {
+            return switch (asked.line.sought.among(known, aliases)) {
                 case Sought.Choice.None(var cause) -> Optional.of(new Fate.Unmatched(cause));
                 case Sought.Choice.Several(var several) -> Optional.of(new Fate.Ambiguous(several));
-                case Sought.Choice.One(var id) -> judge(line, Objects.requireNonNull(files.get(id)));
+                case Sought.Choice.One(var id) -> judge(asked, Objects.requireNonNull(files.get(id)));
             };
         }
 
-        private Optional<Fate> judge(Line line, TransferFile file) {
+        private Optional<Fate> judge(Asked asked, TransferFile file) {
+            var line = asked.line;
             if (line.report != null) {
-                return Optional.of(report(file, line.report));
+                return reports.judge(file, line.report, announcedThrough, events, reads);
             } else if (line.wish == null) {
                 return Optional.of(new Fate.Found(file.transfer().id()));
             }
-            var history = grown.getOrDefault(file.position(), file.outcomes());
-            var verdict = OutcomeRules.judge(line.wish, file, history, sender.name(), nowMicros);
+            var wish = apartFromTwins(line.wish, asked.index, file);
+            if (!file.outcomes().listsAll()) {
+                crowded = Objects.requireNonNullElse(crowded, file.transfer().id());
+                return Optional.empty();
+            }
+            var verdict = new OutcomeRules(file, sender.name(), nowMicros, service.format())
+                    .judge(wish, waitingReturns.getOrDefault(file.position(), List.of()));
             // Only the log can tell whether an earlier line's outcome counts or waits for approval.
             boolean mustWait = mayWait.contains(file.position()) && !(verdict instanceof OutcomeRules.Verdict.Resent);
-            return mustWait ? Optional.empty() : Optional.of(take(verdict, file, history));
+            return mustWait ? Optional.empty() : Optional.of(take(verdict));
         }
 
-        private Fate take(OutcomeRules.Verdict verdict, TransferFile file, OutcomeHistory history) {
+        private Fate take(OutcomeRules.Verdict verdict) {
             return switch (verdict) {
                 case OutcomeRules.Verdict.Resent(var first) -> new Fate.Saved(first);
                 case OutcomeRules.Verdict.Contradicts(var cause) -> new Fate.Refused(cause);
                 case OutcomeRules.Verdict.NoSuchReturn _ -> new Fate.Unmatched("the payment has no such return");
-                case OutcomeRules.Verdict.New(var asTold)
-                when asTold.kind() == PaymentOutcome.Kind.RETURN_REJECTED && service.format() < 6 ->
-                    new Fate.Refused("a return can be taken back only after `upgrade --finish`");
-                case OutcomeRules.Verdict.New(var asTold) -> {
-                    long paysMinor = paysMinor(asTold, file, history);
-                    if (service.format() < 6
-                            && paysMinor > 0
-                            && service.casework().rules().needsApprovalToRelease(paysMinor)) {
-                        yield new Fate.Refused(
-                                "it needs a second approval, which it can get only after `upgrade --finish`."
-                                        + " Until then, send it with the paying bank's token");
-                    }
-                    var outcome = service.format() < 6 ? asTold : asTold.paying(paysMinor);
-                    if (outcome.mayHaveToWait() && barToWaiting != null) {
-                        yield new Fate.Failed(barToWaiting);
-                    }
-                    var told = new OutcomeSink.Told(events.size() - PART_IDS, outcome);
-                    events.add(new Event.OutcomeTold(outcome));
-                    grown.put(file.position(), history.with(told));
-                    if (outcome.mayHaveToWait()) {
-                        mayWait.add(file.position());
-                    }
-                    reads.add(new Precondition.Thing.Outcomes(file.position()));
-                    yield new Fate.Saved(told);
+                case OutcomeRules.Verdict.Forestalls(var asked, var rejection) -> {
+                    add(asked);
+                    yield new Fate.Saved(add(rejection));
+                }
+                case OutcomeRules.Verdict.New(var asJudged) -> {
+                    // The ledger of format 6 would hold back even a bank's word that it has paid.
+                    var outcome =
+                            sender.role() == Grant.Role.BANK ? asJudged.withEffect(asJudged.undoes(), 0) : asJudged;
+                    yield outcome.mayHaveToWait() && barToWaiting != null
+                            ? new Fate.Failed(barToWaiting)
+                            : new Fate.Saved(add(outcome));
                 }
             };
         }
 
-        /** A bank answers for its own payments. From anyone else, word that a stopped one was paid is as weighty as its release. */
-        private long paysMinor(PaymentOutcome outcome, TransferFile file, OutcomeHistory history) {
-            boolean pays = !outcome.undoes() && history.entries().isEmpty() && file.movement() != Movement.PAID;
-            return pays && sender.role() != Grant.Role.BANK ? file.transfer().amountMinor() : 0;
+        /** Later lines find it as if it were saved. */
+        private OutcomeSink.Told add(PaymentOutcome outcome) {
+            var told = new OutcomeSink.Told(events.size() - MOST_EVENTS, outcome);
+            events.add(new Event.OutcomeTold(outcome));
+            files.computeIfPresent(
+                    outcome.transfer(), (_, file) -> file.with(file.outcomes().with(told)));
+            noteAlias(outcome);
+            if (outcome.mayHaveToWait()) {
+                mayWait.add(outcome.transferPosition());
+            }
+            reads.add(new Precondition.Thing.Outcomes(outcome.transferPosition()));
+            return told;
         }
 
-        /** No alert may be ahead of its transfer's notice or row. */
-        private Fate report(TransferFile file, String why) {
-            var id = file.transfer().id();
-            if (file.position() > announcedThrough || file.lacksRow()) {
-                return new Fate.Failed(new Receipt.Refused("the transfer is not decided yet"));
+        private void noteAlias(PaymentOutcome outcome) {
+            if (outcome.kind() == Kind.RETURNED && outcome.message() != 0) {
+                aliases.merge(
+                        aliasOf(outcome),
+                        List.of(outcome.transfer()),
+                        (some, more) ->
+                                Stream.concat(some.stream(), more.stream()).toList());
             }
-            boolean counts = service.format() >= 6;
-            boolean gathers = counts && service.rules().reasonRules().isOnForAny(Reason.REPORTED);
-            var alert = Alert.ofReport(file.transfer(), file.position(), gathers);
-            var earlier = file.caseOf(Reason.REPORT);
-            var caseId = earlier.orElseGet(alert::caseId);
-            var report = new Action.Report(file.transfer().payee(), caseId, sender.role() == Grant.Role.BANK);
-            if ((earlier.isEmpty() || (counts && !hasReported(file, report)))
-                    && reads.add(new Precondition.Thing.Actions(Action.Target.TRANSFER, id))) {
-                reads.add(new Precondition.Thing.TransferRecord(file.position()));
-                if (counts && earlier.isEmpty()) {
-                    untraced.put(events.size(), file);
-                }
-                var action = Action.reporting(file.transfer(), file.position(), sender.name(), nowMicros, why);
-                events.add(
-                        new Event.Acted(counts ? action.counting(report, earlier.isEmpty() ? alert : null) : action));
-            }
-            return new Fate.Reported(id, caseId);
         }
 
-        /** Another's report of the same transfer raises no second alert, but it can weigh more than the first. */
-        private boolean hasReported(TransferFile file, Action.Report report) {
-            return file.history().entries().stream()
-                    .map(History.Entry::action)
-                    .anyMatch(action -> report.equals(action.report())
-                            && action.transferPosition() == file.position()
-                            && action.by().equals(sender.name()));
-        }
-
-        /** A report raises its alert only once, so it is not saved without the banks that the alert is to tell. */
-        CompletableFuture<List<Fate>> traceAndOffer(int triesLeft) {
-            if (untraced.isEmpty()) {
-                return offer(triesLeft);
-            }
-            var traces = new HashMap<Integer, CompletableFuture<Read<List<Alert.Arrival>>>>();
-            while (!untraced.isEmpty() && traces.size() < TRACES_AT_ONCE) {
-                var next = untraced.pollFirstEntry();
-                traces.put(next.getKey(), service.casework().byBank().arrivalsOf(next.getValue()));
-            }
-            return CompletableFuture.allOf(traces.values().toArray(CompletableFuture[]::new))
-                    .thenComposeAsync(
-                            _ -> {
-                                for (var trace : traces.entrySet()) {
-                                    if (!(trace.getValue().join()
-                                            instanceof Read.Found<List<Alert.Arrival>>(var arrivals))) {
-                                        return giveUp(
-                                                Set.of(),
-                                                new Receipt.Refused("the reported money cannot be traced now"));
-                                    }
-                                    var action = ((Event.Acted) events.get(trace.getKey())).action();
-                                    events.set(
-                                            trace.getKey(),
-                                            new Event.Acted(action.counting(
-                                                    Objects.requireNonNull(action.report()),
-                                                    Objects.requireNonNull(action.opened())
-                                                            .with(arrivals))));
-                                }
-                                return traceAndOffer(triesLeft);
-                            },
-                            executor);
-        }
-
-        private CompletableFuture<List<Fate>> offer(int triesLeft) {
+        CompletableFuture<List<Fate>> offer(Precondition premise, int triesLeft) {
             if (events.isEmpty()) {
                 return onSaved(0, List.of());
             }
@@ -363,7 +384,7 @@ public final class OutcomeRequest {
             judged.forEach((index, fate) -> {
                 open.clear(index);
                 if (fate instanceof Fate.Saved(var told) && told.position() < 0) {
-                    long position = first + told.position() + PART_IDS;
+                    long position = first + told.position() + MOST_EVENTS;
                     fates.put(
                             index,
                             waiting.getOrDefault(
@@ -372,8 +393,12 @@ public final class OutcomeRequest {
                     fates.put(index, fate);
                 }
             });
-            partLines = Math.min(PART_IDS, 2 * judged.size());
-            return saveNextPart(MAX_TRIES);
+            reports.onSaved(events);
+            partLines = Math.clamp(2L * (judged.size() + reports.untraced()), 2, PART_IDS);
+            return reports.trace()
+                    .thenCompose(isTraced -> isTraced
+                            ? saveNextPart(MAX_TRIES)
+                            : giveUp(Set.of(), new Receipt.Refused("the reported money cannot be traced now")));
         }
     }
 }

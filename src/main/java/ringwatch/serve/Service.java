@@ -30,6 +30,11 @@ public interface Service {
 
     Casework casework();
 
+    /** The names of those that have had a token. */
+    default CompletableFuture<Read<List<String>>> banks() {
+        return casework().lookups().banks();
+    }
+
     /** All that has come of a transfer that was found. It is missing if the transfer has been forgotten since. */
     default CompletableFuture<Read<TransferFile>> fileOf(StoredTransfer stored) {
         return casework().fileOf(stored);

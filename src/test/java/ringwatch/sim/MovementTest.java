@@ -103,6 +103,37 @@ class MovementTest {
                 .containsExactly(waiting);
     }
 
+    @Test
+    void aHoldExpiresOnceItsReturnIsTakenBackThoughExpiryHadPassedIt() {
+        staff.save(null, new Event.Flagged(Name.of("BOSS"), Flag.MULE, false));
+        var held = pay("A", "BOSS", 1);
+        staff.save(null, outcome(cluster, held, Kind.RETURNED, 5000));
+        staff.save(null, ExpiryTest.expiry(ofSeconds(1), Action.Verb.REJECT));
+        cluster.runFor(ofSeconds(10));
+        assertThat(staff.resolutionsOf(held)).isEmpty();
+
+        staff.save(null, outcome(cluster, held, Kind.RETURN_REJECTED, 5000));
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(staff.resolutionsOf(held)).map(Action::by).containsExactly("expiry");
+    }
+
+    /** An earlier release stored with each outcome what it had meant when it was asked for. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatAnOutcomeSaysOfItsOwnEffectCountsForNothing(boolean isWhole) {
+        staff.save(null, Graded.change(Graded.DEFAULTS));
+        var ring = cluster.openRing(4);
+        var leg = ring.legs().get(1);
+        var told = (Event.OutcomeTold) outcome(cluster, leg, Kind.RETURNED, isWhole ? leg.amountMinor() : 1);
+
+        staff.save(null, new Event.OutcomeTold(told.outcome().withEffect(!isWhole, 0)));
+
+        assertThat(cluster.decide(cluster.leader(), ring.closingLeg()).reasons().isEmpty())
+                .isEqualTo(isWhole);
+        cluster.healAndCheck();
+    }
+
     /** The oracle judges every row, while outcomes and rejections race the checks and nodes fail. */
     @Test
     void randomRunsAgreeWithTheOracle() {
@@ -156,7 +187,7 @@ class MovementTest {
 
     private static Event outcome(SimulatedCluster cluster, Transfer transfer, Kind kind, long returnedMinor) {
         long position = cluster.witness.first(transfer.id()).orElseThrow().position();
-        boolean undoes = kind == Kind.REJECTED || returnedMinor == transfer.amountMinor();
+        boolean undoes = kind == Kind.REJECTED || (kind == Kind.RETURNED && returnedMinor == transfer.amountMinor());
         return new Event.OutcomeTold(new PaymentOutcome(
                 transfer.id(), position, kind, returnedMinor > 0 ? "R1" : "", returnedMinor, "", undoes, "north", 0));
     }

@@ -24,6 +24,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.OutcomeRequest.Fate;
+import ringwatch.serve.casework.Duplicates.Sign;
 import ringwatch.serve.casework.OutcomeRules.Wish;
 import ringwatch.serve.casework.Sought;
 import ringwatch.serve.query.Results;
@@ -33,13 +34,13 @@ class OutcomesUnderFaultsTest {
     private static final List<Wish> WISHES = List.of(
             Wish.of(Kind.SETTLED),
             Wish.of(Kind.REJECTED),
-            new Wish(Kind.RETURNED, "all", 0, "", false),
-            new Wish(Kind.RETURNED, "a", 50_000, "", false),
-            new Wish(Kind.RETURNED, "b", 50_000, "", false),
-            new Wish(Kind.RETURNED, "b", 1, "", false),
-            new Wish(Kind.RETURNED, "c", 50_000, "", false),
-            new Wish(Kind.RETURN_REJECTED, "all", 0, "", false),
-            new Wish(Kind.RETURN_REJECTED, "a", 0, "", false));
+            new Wish(Kind.RETURNED, "all", 0, "", Sign.NONE),
+            new Wish(Kind.RETURNED, "a", 50_000, "", Sign.NONE),
+            new Wish(Kind.RETURNED, "b", 50_000, "", Sign.NONE),
+            new Wish(Kind.RETURNED, "b", 1, "", Sign.NONE),
+            new Wish(Kind.RETURNED, "c", 50_000, "", Sign.NONE),
+            new Wish(Kind.RETURN_REJECTED, "all", 0, "", Sign.NONE),
+            new Wish(Kind.RETURN_REJECTED, "a", 0, "", Sign.NONE));
 
     /** A longer search sets {@code -Dseeds}. */
     static LongStream seeds() {
@@ -78,12 +79,16 @@ class OutcomesUnderFaultsTest {
                     .isNotEmpty()
                     .extracting(PaymentOutcome::kind, PaymentOutcome::returnId)
                     .doesNotHaveDuplicates();
-            assertThat(outcomes.size() == 1 || outcomes.stream().noneMatch(it -> it.kind() == Kind.REJECTED))
-                    .isTrue();
-            assertThat(outcomes.stream()
-                            .mapToLong(PaymentOutcome::returnedMinor)
-                            .sum())
-                    .isBetween(0L, 100_000L);
+            long returned = 0;
+            for (var outcome : outcomes) {
+                returned += outcome.kind() == Kind.RETURN_REJECTED ? -outcome.amountMinor() : outcome.amountMinor();
+                assertThat(returned).isBetween(0L, 100_000L);
+            }
+            if (outcomes.stream().anyMatch(it -> it.kind() == Kind.REJECTED)) {
+                assertThat(outcomes.getLast().kind()).isEqualTo(Kind.REJECTED);
+                assertThat(outcomes).noneMatch(it -> it.kind() == Kind.SETTLED);
+                assertThat(returned).isZero();
+            }
         }
     }
 

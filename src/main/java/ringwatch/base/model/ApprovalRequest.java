@@ -37,6 +37,10 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
         };
     }
 
+    public Optional<PaymentOutcome> outcome() {
+        return change.event() instanceof Event.OutcomeTold(var outcome) ? Optional.of(outcome) : Optional.empty();
+    }
+
     /** The transfer or account that it is about, if any. */
     public Optional<Precondition.Thing.Actions> subject() {
         var event = change.event();
@@ -50,13 +54,15 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
                 : Optional.empty();
     }
 
-    /** The lowest that has the right to such a change. */
+    /** The lowest that may approve it. That is an admin, but for a release, the removal of a mule flag and an account's exemption. */
     public Grant.Role role() {
-        return change instanceof Event.Acted
-                        || (change instanceof Event.Flagged flagged
-                                && (flagged.flag() == Flag.MULE || flagged.flag() == Flag.EXEMPT_ACCOUNT))
-                ? Grant.Role.ANALYST
-                : Grant.Role.ADMIN;
+        var what = change instanceof Event.Acted(var action) && action.verb() != Action.Verb.RELEASE
+                ? action.flag().orElse(null)
+                : change;
+        boolean isCasework = what instanceof Event.Acted
+                || (what instanceof Event.Flagged(var _, var flag, boolean _)
+                        && (flag == Flag.MULE || flag == Flag.EXEMPT_ACCOUNT));
+        return isCasework ? Grant.Role.ANALYST : Grant.Role.ADMIN;
     }
 
     /** Why someone may not give this answer. Whoever asked may only withdraw it, and that from format 6 on. */
@@ -66,7 +72,10 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
         } else if (signature.isBy(name) && !keepsRefusals(format)) {
             return Optional.of("a request can be withdrawn only after `upgrade --finish`. Have a colleague decline it");
         }
-        return hers == Grant.Role.ADMIN || hers == role()
+        // An analyst can ask to trust an account, and the ledger of format 6 lets any answer that.
+        var lowest =
+                change instanceof Event.Acted && (format < 7 || signature.isBy(name)) ? Grant.Role.ANALYST : role();
+        return hers == Grant.Role.ADMIN || hers == lowest
                 ? Optional.empty()
                 : Optional.of("your role has no right to this change");
     }

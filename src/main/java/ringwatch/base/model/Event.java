@@ -26,10 +26,14 @@ public sealed interface Event {
             @Nullable Name customer,
             @Nullable String bank,
             @Nullable String country) implements Event, Reference, Guarded.OfData {
-        /** Whether it takes away the customer or the country of the row that it replaces. */
+        /** Whether it takes away anything of the row that it replaces. Its bank decides whose one report protects the account. */
         public boolean unlinks(Account last) {
-            return (last.customer != null && !last.customer.equals(customer))
-                    || (last.country != null && !last.country.equals(country));
+            return last instanceof Account(var _, var lastCustomer, var lastBank, var lastCountry)
+                    && !(keeps(lastCustomer, customer) && keeps(lastBank, bank) && keeps(lastCountry, country));
+        }
+
+        private static boolean keeps(@Nullable Object last, @Nullable Object next) {
+            return last == null || last.equals(next);
         }
     }
 

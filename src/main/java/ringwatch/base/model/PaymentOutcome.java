@@ -6,9 +6,11 @@ package ringwatch.base.model;
  * @param transferPosition which of the transfers that have had the id it is about
  * @param returnId empty, as the amount is 0, unless it is a return or takes one back
  * @param reason a code such as {@code AC04}, or empty
- * @param undoes with it the transfer is rejected, or returned in full
+ * @param undoes it undid the transfer when it was judged. Like {@code paysMinor}, this only tells the ledger whether it must wait.
+ *     What became of the money follows from the other fields
  * @param paysMinor the transfer's amount, if someone other than its bank thereby says that a stopped transfer was paid. Else 0
  * @param message a {@linkplain Fingerprint#longDigest long digest} of the id of the pacs.004 that the return came in, or 0
+ * @param keptMinor what a return states as charges, less what it adds as compensation
  */
 public record PaymentOutcome(
         Name transfer,
@@ -21,7 +23,8 @@ public record PaymentOutcome(
         String by,
         long atMicros,
         @Since(6) long paysMinor,
-        @Since(6) long message) {
+        @Since(6) long message,
+        @Since(7) long keptMinor) {
     /** The order is part of the stored format. */
     public enum Kind {
         SETTLED,
@@ -42,7 +45,7 @@ public record PaymentOutcome(
             boolean undoes,
             String by,
             long atMicros) {
-        this(transfer, transferPosition, kind, returnId, amountMinor, reason, undoes, by, atMicros, 0, 0);
+        this(transfer, transferPosition, kind, returnId, amountMinor, reason, undoes, by, atMicros, 0, 0, 0);
     }
 
     public PaymentOutcome at(long micros) {
@@ -57,12 +60,29 @@ public record PaymentOutcome(
                 by,
                 micros,
                 paysMinor,
-                message);
+                message,
+                keptMinor);
     }
 
-    public PaymentOutcome paying(long minor) {
+    public PaymentOutcome withEffect(boolean isUndoing, long paidMinor) {
         return new PaymentOutcome(
-                transfer, transferPosition, kind, returnId, amountMinor, reason, undoes, by, atMicros, minor, message);
+                transfer,
+                transferPosition,
+                kind,
+                returnId,
+                amountMinor,
+                reason,
+                isUndoing,
+                by,
+                atMicros,
+                paidMinor,
+                message,
+                keptMinor);
+    }
+
+    /** Without its effect, which may be another by the time it counts. */
+    public PaymentOutcome asAsked() {
+        return withEffect(false, 0);
     }
 
     /** Whether it can be one that needs a second approval. */
@@ -70,8 +90,8 @@ public record PaymentOutcome(
         return undoes || paysMinor > 0;
     }
 
-    /** What it adds to the money that has gone back to the payer. */
-    public long returnedMinor() {
-        return kind == Kind.RETURN_REJECTED ? -amountMinor : amountMinor;
+    /** Whether both are, or take back, one return. */
+    public boolean isOfSameReturn(PaymentOutcome other) {
+        return returnId.equals(other.returnId) && message == other.message;
     }
 }

@@ -13,6 +13,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Guarded;
 import ringwatch.base.model.Operation;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Saved;
@@ -259,7 +260,13 @@ public final class Approvals {
                 endAll(releasesOf(action.transferPosition()), Status.OVERTAKEN, action.by(), position);
             case Event.OutcomeTold(var outcome)
             when LogRule.OUTCOMES_END_REQUESTS.holdsIn(format) ->
-                endAll(releasesOf(outcome.transferPosition()), Status.OVERTAKEN, outcome.by(), position);
+                endAll(
+                        Stream.concat(
+                                releasesOf(outcome.transferPosition()),
+                                requestsFor(outcome).filter(_ -> format >= 7)),
+                        Status.OVERTAKEN,
+                        outcome.by(),
+                        position);
             case Event.TokenRevoked(var hash) ->
                 endAll(waiting(new Key.AskedWith(Grant.idOf(hash))), Status.REVOKED, "", position);
             case Event.Operated(Operation.Rotation rotation) -> onFolderToken(rotation.tokenId(), position);
@@ -412,6 +419,13 @@ public final class Approvals {
                 && find(request.id())
                         .filter(first -> first.request.position() <= action.seen())
                         .isPresent();
+    }
+
+    private Stream<ApprovalRequest> requestsFor(PaymentOutcome saved) {
+        return waitingOn(saved.transferPosition())
+                .filter(request -> request.outcome()
+                        .filter(asked -> asked.kind() == saved.kind() && asked.isOfSameReturn(saved))
+                        .isPresent());
     }
 
     private Stream<ApprovalRequest> releasesOf(long transferPosition) {

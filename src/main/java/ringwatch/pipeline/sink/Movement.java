@@ -1,17 +1,16 @@
 package ringwatch.pipeline.sink;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.Transfer;
 import ringwatch.store.Facts;
 import ringwatch.store.Table;
 
 /**
  * Whether a transfer's money moved. This is the one rule for checks, traces, expiry, queues and reports of status. What a bank says has
- * happened outranks what was decided here, in whichever order they came. A transfer that has stopped waiting never waits again.
+ * happened outranks what was decided here, in whichever order they came. It waits again only if the returns that ended its wait are taken back.
  */
 public enum Movement {
     UNDONE,
@@ -21,14 +20,15 @@ public enum Movement {
     /**
      * The first that fits.
      *
-     * @param outcomes oldest first
      * @param resolution the first release or rejection
      * @param wasLetThrough it was approved or imported
      */
     public static Movement of(
-            List<OutcomeSink.Told> outcomes, Action.@Nullable Verb resolution, boolean wasLetThrough) {
-        if (!outcomes.isEmpty()) {
-            return undoes(outcomes) ? UNDONE : PAID;
+            Tally outcomes, long wholeMinor, Action.@Nullable Verb resolution, boolean wasLetThrough) {
+        if (outcomes.undoes(wholeMinor)) {
+            return UNDONE;
+        } else if (outcomes.isSettled() || outcomes.returnedMinor() > 0) {
+            return PAID;
         } else if (resolution != null) {
             return resolution == Action.Verb.REJECT ? UNDONE : PAID;
         }
@@ -41,20 +41,11 @@ public enum Movement {
      * @param settlementsStand see {@link ringwatch.base.model.Policy}
      */
     public static boolean isUndone(
-            Keys keys, Facts facts, Name id, long savedAt, long position, boolean settlementsStand) {
-        var resolution = resolution(keys, facts, id, savedAt, position);
+            Keys keys, Facts facts, Transfer transfer, long savedAt, long position, boolean settlementsStand) {
+        var resolution = resolution(keys, facts, transfer.id(), savedAt, position);
+        var outcomes = OutcomeSink.tally(facts, keys.shard(transfer.id()), savedAt, position);
         return (resolution == Action.Verb.REJECT && !settlementsStand)
-                || of(OutcomeSink.of(facts, keys.shard(id), savedAt, position), resolution, true) == UNDONE;
-    }
-
-    /** Word of a settlement may arrive after that of the return which followed it. */
-    private static boolean undoes(List<OutcomeSink.Told> outcomes) {
-        return outcomes.reversed().stream()
-                .map(OutcomeSink.Told::outcome)
-                .filter(outcome -> outcome.kind() != PaymentOutcome.Kind.SETTLED)
-                .findFirst()
-                .filter(PaymentOutcome::undoes)
-                .isPresent();
+                || of(outcomes, transfer.amountMinor(), resolution, true) == UNDONE;
     }
 
     /** One of an older release names no position. */

@@ -1,7 +1,7 @@
 package ringwatch.pipeline.sink;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.wire.Codec;
@@ -33,16 +33,18 @@ public final class OutcomeSink {
         return new Told(FactKey.number(key), OUTCOME.decode(value));
     }
 
-    /** Those of the transfer at one position, through another, oldest first. */
-    public static List<Told> of(Facts facts, int shard, long transferPosition, long through) {
-        var found = new ArrayList<Told>(0);
+    /** Gives those of the transfer at one position, through another, oldest first. */
+    public static void scan(Facts facts, int shard, long transferPosition, long through, Consumer<Told> each) {
         facts.scanNumbers(
-                shard,
-                Table.OUTCOMES,
-                FactKey.of(transferPosition),
-                transferPosition,
-                through,
-                (key, value) -> found.add(toldIn(key, value)));
-        return found;
+                shard, Table.OUTCOMES, FactKey.of(transferPosition), transferPosition, through, (key, value) -> {
+                    each.accept(toldIn(key, value));
+                    return true;
+                });
+    }
+
+    static Tally tally(Facts facts, int shard, long transferPosition, long through) {
+        Tally[] sum = {Tally.NONE};
+        scan(facts, shard, transferPosition, through, told -> sum[0] = sum[0].with(told.outcome));
+        return sum[0];
     }
 }

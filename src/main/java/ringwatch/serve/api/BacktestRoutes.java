@@ -34,13 +34,14 @@ final class BacktestRoutes {
         long[] positions =
                 positions(JsonMapper.shared().readTree(row.json("positions").orElse("")));
         call.reserve(positions.length * ANSWER_BYTES_PER_POSITION);
-        return call.read(
-                service.backtests().step(positions, change, currency),
-                () -> new BadInput(
-                        "positions",
-                        Long.toString(positions[positions.length - 1]),
-                        "none above announced_through of /v1/committed"),
-                result -> Reply.ok(view(result)));
+        return RuleRoutes.requireKnownBanks(service, call, change)
+                .thenCompose(_ -> call.read(
+                        service.backtests().step(positions, change, currency),
+                        () -> new BadInput(
+                                "positions",
+                                Long.toString(positions[positions.length - 1]),
+                                "none above announced_through of /v1/committed"),
+                        result -> Reply.ok(view(result))));
     }
 
     private static long[] positions(JsonNode list) {

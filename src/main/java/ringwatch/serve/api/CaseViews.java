@@ -25,7 +25,6 @@ import ringwatch.serve.casework.DecidedTransfers;
 import ringwatch.serve.casework.FirstWaiting;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Listing;
-import ringwatch.serve.casework.OutcomeHistory;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.StrengthSentence;
@@ -90,17 +89,17 @@ record CaseViews(Service service, Currency currency) {
     Json.Members movement(TransferFile file, boolean withNames) {
         return json -> {
             json.writeStringProperty("money", Choices.label(file.movement()));
-            outcomes(file.outcomes(), withNames).write(json);
+            outcomes(file, withNames).write(json);
         };
     }
 
-    private Json.Members outcomes(OutcomeHistory history, boolean withNames) {
-        return json -> history.kind().ifPresent(kind -> {
+    private Json.Members outcomes(TransferFile file, boolean withNames) {
+        return json -> file.outcomes().kind().ifPresent(kind -> {
             json.writeStringProperty("outcome", Choices.label(kind));
             if (kind == PaymentOutcome.Kind.RETURNED) {
-                json.writeStringProperty("returned", Amounts.format(history.returnedMinor(), currency));
+                json.writeStringProperty("returned", Amounts.format(file.returnedMinor(), currency));
             }
-            Json.objects(json, "outcomes", history.entries(), told -> _ -> {
+            Json.objects(json, "outcomes", file.outcomes().entries(), told -> _ -> {
                 outcome(told, currency).write(json);
                 if (withNames) {
                     json.writeStringProperty("by", told.outcome().by());

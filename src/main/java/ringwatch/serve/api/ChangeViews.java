@@ -82,7 +82,9 @@ record ChangeViews(Currency currency) {
         json.writeNumberProperty("position", position);
         json.writeStringProperty("at", Times.format(signature.atMicros()));
         json.writeStringProperty("who", who);
-        json.writeStringProperty("token_id", signature.tokenId());
+        // Null is how people watch for the token of the cluster's folder.
+        boolean isOwn = signature.tokenId() == null && Signature.isOfCluster(who);
+        json.writeStringProperty("token_id", isOwn ? "cluster" : signature.tokenId());
     }
 
     /** Nothing has been released yet, so the objections stand apart from the reason. */
@@ -187,6 +189,8 @@ record ChangeViews(Currency currency) {
                 outcome.transfer(),
                 "outcome",
                 Choices.label(outcome.kind()),
+                "id",
+                outcome.returnId().isEmpty() ? null : outcome.returnId(),
                 "amount",
                 outcome.amountMinor() == 0 ? null : Amounts.format(outcome.amountMinor(), currency),
                 "reason",

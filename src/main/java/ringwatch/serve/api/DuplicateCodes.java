@@ -26,6 +26,9 @@ final class DuplicateCodes {
 
     static Duplicates in(Rules rules) {
         var codes = JsonMapper.shared().readTree(TextRules.DUPLICATE_CODES.in(rules));
-        return new Duplicates(codes.valueStream().map(JsonNode::asString).toList());
+        return new Duplicates(
+                codes.isNull()
+                        ? null
+                        : codes.valueStream().map(JsonNode::asString).toList());
     }
 }

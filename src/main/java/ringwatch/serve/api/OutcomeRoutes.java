@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,11 +65,11 @@ final class OutcomeRoutes {
         var prefix = of == null ? call.idPrefix() : Names.tokenName("of", of) + ":";
         var sought = new Sought.ById(Name.of(prefix + call.parameter("id")));
         var statement = new Statement(new OutcomeRequest.Line(sought, null, why), "");
-        var right = call.caller().role().isStaff() || prefix.equals(call.idPrefix())
-                ? CompletableFuture.completedFuture(Precondition.NONE)
-                : new OwnAccounts(service, call).received(sought);
-        return right.thenCompose(premise -> OutcomeRequest.save(
-                        service, List.of(statement.line), call.caller(), call.author(), premise, call.executor()))
+        boolean isHers = call.caller().role().isStaff() || prefix.equals(call.idPrefix());
+        Supplier<CompletionStage<Precondition>> right =
+                isHers ? OutcomeRequest.ANYHOW : () -> new OwnAccounts(service, call).received(sought);
+        return OutcomeRequest.save(
+                        service, List.of(statement.line), call.caller(), call.author(), right, call.executor())
                 .thenApply(fates -> fates.getFirst() instanceof Fate.Failed(var receipt)
                         ? OutcomeViews.failure(receipt).reply()
                         : answer(prefix, statement, fates.getFirst()).reply());
@@ -97,8 +98,7 @@ final class OutcomeRoutes {
         return idPrefixes(call)
                 .thenCompose(prefixes -> idSpaces(call, prefixes))
                 .thenCompose(spaces -> {
-                    var context =
-                            new FollowUp.Context(spaces, currency, parser.zone(), duplicates(), service.format() >= 6);
+                    var context = new FollowUp.Context(spaces, currency, parser.zone(), duplicates());
                     var read = new FollowUpDocument(service, call, context, document);
                     return read.rows()
                             .thenCompose(rows -> save(call, rows))
@@ -167,7 +167,7 @@ final class OutcomeRoutes {
         }
         boolean isOfReturn = kind == PaymentOutcome.Kind.RETURNED || kind == PaymentOutcome.Kind.RETURN_REJECTED;
         var returnId = isOfReturn ? Names.id("id", required(row, "id")) : "";
-        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, reason, duplicates.areMeantBy(reason));
+        var wish = new OutcomeRules.Wish(kind, returnId, amountMinor, reason, duplicates.in(reason));
         var sought = new Sought.ById(Name.of(call.idPrefix() + transfer), account(row, "payer"), account(row, "payee"));
         return new Statement(new OutcomeRequest.Line(sought, wish, null), "");
     }

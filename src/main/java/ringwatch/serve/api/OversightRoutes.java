@@ -8,6 +8,7 @@ import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Conflict;
+import ringwatch.base.model.Event;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.serve.ApprovalAnswer;
@@ -114,6 +115,11 @@ final class OversightRoutes {
         }
         return new ApprovalAnswer(service, call.caller(), call.author(), approves, seen.of(call), call.executor())
                 .give(id)
+                .thenCompose(fate -> fate instanceof ApprovalAnswer.Fate.Counted(var entry)
+                                && approves
+                                && entry.request().change() instanceof Event.TokenGranted(var grant)
+                        ? TokenRoutes.noteIfItExpires(service, call, grant).thenApply(_ -> fate)
+                        : CompletableFuture.completedFuture(fate))
                 .thenApply(fate -> switch (fate) {
                     case ApprovalAnswer.Fate.Counted(var entry) -> Reply.ok(views.entry(entry));
                     case ApprovalAnswer.Fate.NoSuchRequest _ -> throw missing(id);

@@ -4,6 +4,7 @@ import java.util.Currency;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,26 @@ final class RuleRoutes {
         var texts = TextRules.givenIn(row);
         requireFormat6(service.format(), texts.stream().map(TextRule::name));
         var change = new Event.RulesChanged(numbers.values().with(texts), numbers.fields());
+        return requireKnownBanks(service, call, change).thenCompose(_ -> saveIfSeen(call, seen, change));
+    }
+
+    /** A rule for a misspelt bank would silently apply to nobody. */
+    static CompletionStage<Boolean> requireKnownBanks(Service service, Call call, Event.RulesChanged change) {
+        var named = change.values().reasonRules().allBanks();
+        if (named.isEmpty()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return call.read(service.banks(), known -> {
+            for (var bank : named) {
+                if (!known.contains(bank.name())) {
+                    throw new BadInput("banks", bank.name(), "the name of a bank that has had a token");
+                }
+            }
+            return true;
+        });
+    }
+
+    private CompletionStage<Reply> saveIfSeen(Call call, Seen seen, Event.RulesChanged change) {
         if (!seen.isStated()
                 && change.fields().contains(Rules.Field.HOLD_FOR)
                         == change.fields().contains(Rules.Field.ON_EXPIRY)) {
@@ -68,7 +89,7 @@ final class RuleRoutes {
         }
         return call.read(service.results().policy(), Policy::rules).thenCompose(inForce -> {
             // A resend finds its own change.
-            boolean isInForce = texts.isEmpty()
+            boolean isInForce = change.values().texts().isEmpty()
                     && inForce.with(change.values().reasonRules()).equals(inForce)
                     && change.fields().stream()
                             .allMatch(field ->

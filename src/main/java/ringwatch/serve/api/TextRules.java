@@ -12,7 +12,7 @@ import ringwatch.base.model.TextRule;
 enum TextRules {
     FIELD_NAMES(TextRule.NO_FIELD_NAMES.json(), FieldNames::checked),
     SUBMITTERS("[]", Submitters::checked),
-    DUPLICATE_CODES("[]", DuplicateCodes::checked),
+    DUPLICATE_CODES("null", DuplicateCodes::checked),
     ACCOUNT_PATTERNS("{}", AccountPatterns::checked),
     BANKS_RESOLVE("[]", BanksResolve::checked);
 

@@ -1,11 +1,11 @@
 package ringwatch.serve.api;
 
-import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.stream.Stream;
 import ringwatch.base.config.Tokens;
@@ -45,16 +45,25 @@ final class TokenRoutes {
         var row = call.json();
         var token = Tokens.create();
         var grant = new Grant(Tokens.hash(token), name(row), role(row)).expiringAt(expiry(row));
-        var events = new ArrayList<Event>(List.of(new Event.TokenGranted(grant)));
-        if (grant.role() == Grant.Role.BANK && grant.expiresMicros() != 0) {
-            events.add(FormerBanks.note(grant.name(), call.caller().name(), service.nowMicros()));
-        }
-        return saveOrAsk(call, events, grant)
+        return saveOrAsk(call, new Event.TokenGranted(grant), grant)
+                .thenCompose(answer -> answer.status() == 200
+                        ? noteIfItExpires(service, call, grant).thenApply(_ -> answer)
+                        : CompletableFuture.completedFuture(answer))
                 .thenApply(answer -> new Answer(answer.status(), json -> {
                             json.writeStringProperty("token", token);
                             answer.members().write(json);
                         })
                         .reply());
+    }
+
+    /** A bank stays known when its token has expired. That is noted only once the token is in force, so that a request makes no bank. */
+    static CompletionStage<Long> noteIfItExpires(Service service, Call call, Grant grant) {
+        return grant.role() == Grant.Role.BANK && grant.expiresMicros() != 0
+                ? save(
+                        service,
+                        call,
+                        FormerBanks.note(grant.name(), call.caller().name(), service.nowMicros()))
+                : CompletableFuture.completedFuture(0L);
     }
 
     /** A misspelt field would give a token that never ends. */
@@ -68,13 +77,14 @@ final class TokenRoutes {
         return life == null ? 0 : service.nowMicros() + RuleValues.durationMicros("expires", life);
     }
 
-    private CompletionStage<Answer> saveOrAsk(Call call, List<Event> events, Grant result) {
-        return call.after(service.intake().save(new Amendment(events, call.author())), receipt -> switch (receipt) {
-            case Receipt.Stored _ -> new Answer(200, view(result));
-            case Receipt.Requested requested ->
-                views.accepted(requested.requests().getFirst());
-            default -> throw OutcomeViews.failure(receipt);
-        });
+    private CompletionStage<Answer> saveOrAsk(Call call, Event event, Grant result) {
+        return call.after(
+                service.intake().save(new Amendment(List.of(event), call.author())), receipt -> switch (receipt) {
+                    case Receipt.Stored _ -> new Answer(200, view(result));
+                    case Receipt.Requested requested ->
+                        views.accepted(requested.requests().getFirst());
+                    default -> throw OutcomeViews.failure(receipt);
+                });
     }
 
     private CompletionStage<Reply> list(Call call) {
@@ -86,8 +96,8 @@ final class TokenRoutes {
     private CompletionStage<Reply> enable(Call call) {
         var id = call.parameter("id");
         return call.read(service.results().grants(), grants -> find(id, grants).orElseThrow(() -> unknown(id)))
-                .thenCompose(grant ->
-                        saveOrAsk(call, List.of(new Event.TokenEnabled(grant.tokenHash())), grant.withDisabled(false)))
+                .thenCompose(
+                        grant -> saveOrAsk(call, new Event.TokenEnabled(grant.tokenHash()), grant.withDisabled(false)))
                 .thenApply(Answer::reply);
     }
 
@@ -97,7 +107,7 @@ final class TokenRoutes {
         return call.read(service.results().waiting(), waiting -> waiting)
                 .thenCompose(waiting -> call.read(service.results().grants(), grants -> find(id, grants))
                         .thenCompose(found ->
-                                found.isEmpty() ? revokeWaiting(call, id, waiting) : revoke(call, found.get())));
+                                found.isEmpty() ? revokeWaiting(call, id, waiting) : revoke(call, found.get(), true)));
     }
 
     /** A token that is not in force may still wait for its approval, or be an ended session whose requests wait. */
@@ -105,18 +115,20 @@ final class TokenRoutes {
         for (var request : waiting) {
             if (request.change() instanceof Event.TokenGranted(var grant)
                     && grant.id().equals(id)) {
-                return revoke(call, grant);
+                return revoke(call, grant, false);
             } else if (id.equals(request.signature().tokenId())) {
-                return save(call, new Event.TokenRevoked(id)).thenCompose(_ -> notInForce(call, id));
+                return save(service, call, new Event.TokenRevoked(id)).thenCompose(_ -> notInForce(call, id));
             }
         }
         return notInForce(call, id);
     }
 
-    private CompletionStage<Reply> revoke(Call call, Grant grant) {
+    private CompletionStage<Reply> revoke(Call call, Grant grant, boolean isInForce) {
         var revoked = new Event.TokenRevoked(grant.tokenHash());
         var note = FormerBanks.note(grant.name(), call.caller().name(), service.nowMicros());
-        return (grant.role() == Grant.Role.BANK ? save(call, revoked, note) : save(call, revoked))
+        return (isInForce && grant.role() == Grant.Role.BANK
+                        ? save(service, call, revoked, note)
+                        : save(service, call, revoked))
                 .thenCompose(position -> spread.past(position, call))
                 .thenApply(_ -> Reply.ok(view(grant)));
     }
@@ -126,7 +138,7 @@ final class TokenRoutes {
         if (!session.isSession()) {
             throw new Problem(409, "Authorization: this token is no session. An admin can revoke it");
         }
-        return save(call, new Event.SignedOut(session.tokenHash()))
+        return save(service, call, new Event.SignedOut(session.tokenHash()))
                 .thenCompose(position -> spread.past(position, call))
                 .thenApply(_ -> Reply.ok(ChangeViews.grant(session)));
     }
@@ -144,7 +156,7 @@ final class TokenRoutes {
                 "id: no token in force has the id " + BadInput.shown(id) + ". It is revoked already, or never was one");
     }
 
-    private CompletionStage<Long> save(Call call, Event... events) {
+    private static CompletionStage<Long> save(Service service, Call call, Event... events) {
         return call.after(
                 service.intake().save(new Amendment(List.of(events), call.author())), OutcomeViews::firstPosition);
     }

@@ -17,6 +17,7 @@ import ringwatch.serve.Service;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Status;
+import ringwatch.serve.query.Read;
 
 /** What has become of a transfer by now, in JSON or as a pacs.002. A bank is not told who resolved it, or why. */
 final class TransferStatusRoutes {
@@ -43,8 +44,10 @@ final class TransferStatusRoutes {
         Supplier<RuntimeException> missing =
                 () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id));
         var patience = Patience.of(service, call);
-        Function<StoredTransfer, CompletionStage<TransferFile>> read =
-                stored -> call.read(service.fileOf(stored), missing, file -> file);
+        Function<StoredTransfer, CompletionStage<TransferFile>> read = stored -> call.read(
+                Read.after(service.fileOf(stored), service.casework().lookups()::withAllOutcomes),
+                missing,
+                file -> file);
         return call.read(new TransferInPath(service, call).find(), missing, stored -> stored)
                 .thenCompose(read)
                 .thenCompose(file -> patience != null && file.isWaiting()
@@ -82,11 +85,11 @@ final class TransferStatusRoutes {
 
     /** The code follows from whether the money moved. ISO 20022 has none for a return, which leaves a payment settled. */
     static Status statusOf(TransferFile file) {
-        var outcome = file.outcomes().kind();
+        var outcome = file.outcomes().standingKind();
         var code = switch (file.movement()) {
             case WAITING -> Status.Code.PDNG;
             case PAID -> outcome.isPresent() ? Status.Code.ACSC : Status.Code.ACCP;
-            case UNDONE -> file.outcomes().returnedMinor() > 0 ? Status.Code.ACSC : Status.Code.RJCT;
+            case UNDONE -> file.returnedMinor() > 0 ? Status.Code.ACSC : Status.Code.RJCT;
         };
         return outcome.map(Choices::label)
                 .or(() -> file.history()

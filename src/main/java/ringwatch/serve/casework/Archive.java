@@ -26,7 +26,6 @@ import ringwatch.pipeline.legacy.UnnamedResolutions;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.OpenedCases;
-import ringwatch.pipeline.sink.OutcomeSink;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.store.Aliases;
@@ -78,6 +77,9 @@ final class Archive {
     @WireId(717)
     record LastFlagOf(Name account, long position) implements Question.Query<FlagState> {}
 
+    @WireId(748)
+    record AllOutcomesOf(long position) implements Question.Query<OutcomeHistory> {}
+
     final Keys keys;
     final Facts facts;
     final ReferenceData reference;
@@ -99,6 +101,10 @@ final class Archive {
             return account.mule().orNewer(account.exempt());
         });
         answers.serve(TransferAt.class, TransferFile.class, (shard, ask) -> transfer(shard, ask.position));
+        answers.serve(
+                AllOutcomesOf.class,
+                OutcomeHistory.class,
+                (shard, ask) -> OutcomeHistory.read(facts, shard, ask.position, LAST_POSITION, Integer.MAX_VALUE));
         answers.serve(StrayIdsEndingIn.class, SomeIds.class, (shard, ask) -> {
             var ids = StrayIds.endingIn(facts, shard, ask.rest, STRAY_IDS_OF_A_SHARD + 1);
             return new SomeIds(ids.stream().limit(STRAY_IDS_OF_A_SHARD).toList(), ids.size() <= STRAY_IDS_OF_A_SHARD);
@@ -265,7 +271,7 @@ final class Archive {
                 List.of(),
                 List.of(),
                 historyOfTransfer(payment.transfer().id(), position),
-                new OutcomeHistory(OutcomeSink.of(facts, shard, position, LAST_POSITION)));
+                OutcomeHistory.read(facts, shard, position, LAST_POSITION, OutcomeHistory.MOST_IN_A_FILE));
     }
 
     TransferFile withRow(int shard, TransferFile bare, byte @Nullable [] rowNumber) {

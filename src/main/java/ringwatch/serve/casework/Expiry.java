@@ -189,7 +189,13 @@ public final class Expiry {
                 dueNanos = now + (goesOn ? STEP_PAUSE_NANOS : FRESH_PAUSE_NANOS);
                 return;
             }
+            long reopened = casework.waits().takeFirstReopened();
             for (var cursor : cursors) {
+                if (reopened != Long.MAX_VALUE) {
+                    // The number of its row is not known.
+                    cursor.after =
+                            Math.min(cursor.after, cursor.source == DueTransfers.Source.ALERTED ? reopened - 1 : 0);
+                }
                 cursor.after = Math.min(cursor.after, cursor.againAfter);
                 cursor.againAfter = Long.MAX_VALUE;
             }

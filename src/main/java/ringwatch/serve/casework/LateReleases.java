@@ -21,6 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.memory.HeapAccount;
+import ringwatch.base.model.Event;
+import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.SignedChange;
 import ringwatch.cluster.ledger.Change;
 import ringwatch.cluster.ledger.Events;
 import ringwatch.cluster.ledger.OwedChecks;
@@ -89,6 +92,8 @@ public final class LateReleases {
             cited.note(change, host.ledger().lastPosition());
             if (work != null && change instanceof Rows rows) {
                 work.onRows(rows);
+            } else if (work != null && change instanceof Change.Signed signed) {
+                signed.changes().forEach(work::onSaved);
             }
         }
     }
@@ -139,6 +144,17 @@ public final class LateReleases {
             for (int i = 0; i < rows.size(); i++) {
                 if (rows.timedOut(i)) {
                     lastTimeout[keys.shard(rows.idKey(i, keys))] = owed.rows();
+                }
+            }
+        }
+
+        /** A transfer waits again if the return that had ended its wait is taken back. It may be a timeout. */
+        void onSaved(SignedChange change) {
+            if (change.event() instanceof Event.OutcomeTold(var outcome)
+                    && outcome.kind() == PaymentOutcome.Kind.RETURN_REJECTED) {
+                var again = new Timeout(casework.keys().shard(outcome.transfer()), outcome.transferPosition());
+                if (own.get(again.shard()) && !casework.expiryPause().brought(again.position())) {
+                    foundOld.add(again);
                 }
             }
         }
@@ -248,7 +264,10 @@ public final class LateReleases {
                     rules,
                     Timeout::position,
                     some -> casework.standingsOfLate(some, cited),
-                    standing -> ResolutionRules.forLateCheck(rules, atMicros, standing));
+                    standing -> Objects.requireNonNull(standing.file().stored().row())
+                                    .timedOut()
+                            ? ResolutionRules.forLateCheck(rules, atMicros, standing)
+                            : new Ruling.Spared(Ruling.Cause.NOT_WAITING));
             return round.resolve(batch)
                     .whenCompleteAsync(
                             (isDone, failure) -> {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.query.Inquiries;
@@ -30,6 +31,24 @@ public final class Lookups {
                 around(new Surroundings.Thing(Surroundings.Kind.ACCOUNT, account), null),
                 around -> inquiries.ofShards(
                         (moment, reads, done) -> readers.accountAlerts.find(reads, around, moment, Read.found(done))));
+    }
+
+    /** A file as it is read lists only the last of very many. */
+    public CompletableFuture<Read<TransferFile>> withAllOutcomes(TransferFile file) {
+        return file.outcomes().listsAll()
+                ? CompletableFuture.completedFuture(new Read.Found<>(file))
+                : inquiries.ofShards((_, reads, done) -> reads.ask(
+                        readers.archive.keys.shard(file.transfer().id()),
+                        new Archive.AllOutcomesOf(file.position()),
+                        all -> done.accept(new Read.Found<>(file.with(all)))));
+    }
+
+    /** The returns that wait for a second approval. Whoever takes them goes through the requests, and not the front loop. */
+    public CompletableFuture<Read<Stream<PaymentOutcome>>> waitingReturns() {
+        return inquiries.ofLedger(ledger -> ledger.approvals()
+                .waitingAbove(0)
+                .flatMap(request -> request.outcome().stream())
+                .filter(outcome -> outcome.kind() == PaymentOutcome.Kind.RETURNED));
     }
 
     /** The first of the transfers that a message's alias leads to. */

@@ -32,7 +32,7 @@ final class StopLists {
 
     private final Archive archive;
 
-    /** The end of a wait is final, as is forgetting, and a list grows only at its end. So they stay true. */
+    /** They hold only waits that have ended for good. Forgetting is final too, and a list grows only at its end. So they stay true. */
     private final ShardMemory<Map<Wanted, Runs<Long>>> resolved;
 
     StopLists(Archive archive, Supplier<Object> holdings) {
@@ -47,7 +47,9 @@ final class StopLists {
             Rank from,
             BoundedScan<T> scan,
             BiFunction<Rank, TransferFile, Optional<T>> item) {
-        walk(shard, wanted, from, file -> file.movement() == Movement.WAITING, runsOf(shard, wanted), scan, item);
+        BiFunction<Rank, TransferFile, Optional<T>> ifWaiting =
+                (rank, file) -> file.movement() == Movement.WAITING ? item.apply(rank, file) : Optional.empty();
+        walk(shard, wanted, from, TransferFile::mayYetWait, runsOf(shard, wanted), scan, ifWaiting);
     }
 
     /** The same for a reader of all three sources, who gets each stopped transfer from only one. */

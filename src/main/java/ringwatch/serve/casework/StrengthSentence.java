@@ -9,9 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Rules;
-import ringwatch.pipeline.sink.OutcomeSink;
 
 /** Says in one plain sentence why a finding is strong or weak. */
 public final class StrengthSentence {
@@ -64,8 +62,10 @@ public final class StrengthSentence {
 
     private Optional<String> rejectedLeg() {
         return graded.gradedLegs(exhibit, rules).stream()
-                .filter(leg -> leg.outcomes().entries().stream()
-                        .allMatch(told -> told.position() > exhibit.alert().position()))
+                .filter(leg -> leg.outcomes()
+                        .before(exhibit.alert().position())
+                        .standingKind()
+                        .isEmpty())
                 .flatMap(leg -> leg.history().resolution().stream())
                 .filter(entry -> entry.action().verb() == Action.Verb.REJECT
                         && entry.position() < exhibit.alert().position())
@@ -75,12 +75,11 @@ public final class StrengthSentence {
 
     private Optional<String> undoneLeg() {
         return graded.gradedLegs(exhibit, rules).stream()
-                .flatMap(leg -> leg.outcomes().undoing().stream())
-                .filter(told -> told.position() < exhibit.alert().position())
-                .map(OutcomeSink.Told::outcome)
+                .map(leg -> leg.with(leg.outcomes().before(exhibit.alert().position())))
+                .filter(leg -> leg.outcomes().tally().undoes(leg.transfer().amountMinor()))
                 .findFirst()
-                .map(outcome -> "the transfer " + outcome.transfer() + " had been "
-                        + (outcome.kind() == PaymentOutcome.Kind.REJECTED
+                .map(leg -> "the transfer " + leg.transfer().id() + " had been "
+                        + (leg.outcomes().tally().isRejected()
                                 ? "rejected, and so moved no money"
                                 : "returned in full"));
     }

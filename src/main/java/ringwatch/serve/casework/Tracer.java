@@ -63,8 +63,7 @@ final class Tracer {
         answers.serve(PaidAfter.class, Stretch.class, (_, ask) -> stretch(ask));
         answers.serve(LegAt.class, Leg.class, (shard, ask) -> {
             var file = archive.transfer(shard, ask.savedAt);
-            return new Leg(
-                    file.transfer(), file.keptMinor() == 0, file.outcomes().returnedMinor());
+            return new Leg(file.transfer(), file.keptMinor() == 0, file.returnedMinor());
         });
     }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Decision;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.Citations;
@@ -13,6 +14,7 @@ import ringwatch.pipeline.sink.Indexes;
 import ringwatch.pipeline.sink.Movement;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.pipeline.sink.StoredTransfer;
+import ringwatch.pipeline.sink.Tally;
 
 /**
  * A transfer with its row, the alerts that it raised, what analysts did about it, and what became of it.
@@ -35,6 +37,10 @@ public record TransferFile(
 
     TransferFile with(StoredTransfer known) {
         return new TransferFile(known, findings, weakAlerts, history, outcomes);
+    }
+
+    public TransferFile with(OutcomeHistory told) {
+        return new TransferFile(stored, findings, weakAlerts, history, told);
     }
 
     Citations.Cited asCited() {
@@ -81,20 +87,43 @@ public record TransferFile(
     }
 
     public Movement movement() {
+        return movementBy(outcomes.tally());
+    }
+
+    /** If its outcomes added up to this. */
+    Movement movementBy(Tally told) {
         return Movement.of(
-                outcomes.entries(),
+                told,
+                transfer().amountMinor(),
                 history.resolution().map(entry -> entry.action().verb()).orElse(null),
                 !lacksRow() && !wasStopped());
     }
 
+    boolean wouldBeUndoneBy(PaymentOutcome further) {
+        return outcomes.tally().with(further).undoes(transfer().amountMinor());
+    }
+
+    /** By the returns that stand. Their charges count once they make it whole. */
+    public long returnedMinor() {
+        var told = outcomes.tally();
+        return !told.isRejected() && told.undoes(transfer().amountMinor())
+                ? transfer().amountMinor()
+                : told.returnedMinor();
+    }
+
     /** How much of it is with its payee. */
     long keptMinor() {
-        return movement() == Movement.PAID ? transfer().amountMinor() - outcomes.returnedMinor() : 0;
+        return movement() == Movement.PAID ? transfer().amountMinor() - returnedMinor() : 0;
+    }
+
+    /** Whether it waits or may yet wait: for its first decision, or again, since only returns have ended its wait. */
+    boolean mayYetWait() {
+        return movementBy(Tally.NONE) == Movement.WAITING && !outcomes.tally().isFinal();
     }
 
     /** For a refusal to release or reject one that is not {@linkplain #isWaiting waiting}. */
     public String whyNotWaiting() {
-        return outcomes.kind()
+        return outcomes.standingKind()
                 .map(kind -> "the transfer waits no longer: its bank has said that it was "
                         + kind.name().toLowerCase(Locale.ROOT))
                 .orElse(wasStopped() ? "the transfer waits no longer" : "the transfer is neither held nor in review");

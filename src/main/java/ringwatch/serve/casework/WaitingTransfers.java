@@ -1,8 +1,10 @@
 package ringwatch.serve.casework;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -12,7 +14,7 @@ import ringwatch.pipeline.sink.AlertSink;
 
 /**
  * Finds, for each of some cases, its first alert that cites a transfer which waits, its own or an earlier leg. It remembers how far
- * each case is resolved. That stays true, as a resolution is final, and losing it costs only time. Owned by the query loop.
+ * each case is resolved. That stays true, as it stops before a transfer that may wait again, and losing it costs only time. Owned by the query loop.
  */
 final class WaitingTransfers {
     private static final int MAX_REMEMBERED_CASES = 100_000;
@@ -33,6 +35,9 @@ final class WaitingTransfers {
         private int alertsLeft = MAX_ALERTS_PER_QUERY;
         private boolean complete = true;
 
+        /** How far it has come in the cases of which no more may be remembered. */
+        private final Map<String, Long> passed = new HashMap<>();
+
         Search(Reads reads, long through) {
             this.reads = reads;
             this.through = through;
@@ -51,7 +56,7 @@ final class WaitingTransfers {
         private void step(
                 List<CaseQueue.Hit> all, int size, List<CaseQueue.Hit> found, Consumer<List<CaseQueue.Hit>> then) {
             var unsure = all.stream()
-                    .filter(hit -> resolvedThrough.getOrDefault(hit.caseId(), 0L) < hit.number())
+                    .filter(hit -> reached(hit.caseId()) < hit.number())
                     .toList();
             var cases = unsure.stream().limit(alertsLeft / size).toList();
             complete &= cases.size() == unsure.size();
@@ -63,9 +68,10 @@ final class WaitingTransfers {
             reads.<CaseQueue.Hit, CaseFile.Page>askAll(
                     cases,
                     hit -> AlertSink.shardOf(archive.keys, hit.caseId()),
-                    hit -> new CaseFile.PageOf(
-                            hit.caseId(), resolvedThrough.getOrDefault(hit.caseId(), 0L), through, size),
-                    pages -> waitingAmong(pages, waiting -> {
+                    hit -> new CaseFile.PageOf(hit.caseId(), reached(hit.caseId()), through, size),
+                    pages -> exhibitsOf(pages, exhibits -> {
+                        var waiting = citing(exhibits, file -> file.isWaiting() || file.lacksRow());
+                        var mayYetWait = citing(exhibits, TransferFile::mayYetWait);
                         var further = new ArrayList<CaseQueue.Hit>();
                         for (int i = 0; i < cases.size(); i++) {
                             var hit = cases.get(i);
@@ -74,28 +80,39 @@ final class WaitingTransfers {
                             if (first.isPresent()) {
                                 found.add(new CaseQueue.Hit(
                                         hit.rank(), hit.caseId(), first.get().number()));
-                            } else if (page.more()) {
-                                remember(hit.caseId(), page.alerts().getLast().number());
-                                further.add(hit);
+                                continue;
+                            }
+                            long last = page.more() ? page.alerts().getLast().number() : through;
+                            if (passed.containsKey(hit.caseId())
+                                    || page.alerts().stream().anyMatch(mayYetWait)) {
+                                passed.put(hit.caseId(), last);
                             } else {
-                                remember(hit.caseId(), through);
+                                remember(hit.caseId(), last);
+                            }
+                            if (page.more()) {
+                                further.add(hit);
                             }
                         }
                         step(further, Math.min(2 * size, MAX_ALERTS_PER_PAGE), found, then);
                     }));
         }
 
-        private void waitingAmong(List<CaseFile.Page> pages, Consumer<Predicate<Alert>> then) {
-            var alerts = pages.stream().flatMap(page -> page.alerts().stream()).toList();
-            Exhibits.withTransfers(archive, reads, alerts, exhibits -> {
-                // A leg that has no row yet may still be stopped.
-                var numbers = exhibits.stream()
-                        .filter(exhibit -> exhibit.transfers().anyMatch(file -> file.isWaiting() || file.lacksRow()))
-                        .map(exhibit -> exhibit.alert().number())
-                        .collect(Collectors.toSet());
-                then.accept(alert -> numbers.contains(alert.number()));
-            });
+        private long reached(String caseId) {
+            return passed.getOrDefault(caseId, resolvedThrough.getOrDefault(caseId, 0L));
         }
+
+        private void exhibitsOf(List<CaseFile.Page> pages, Consumer<List<CaseFile.Exhibit>> then) {
+            var alerts = pages.stream().flatMap(page -> page.alerts().stream()).toList();
+            Exhibits.withTransfers(archive, reads, alerts, then);
+        }
+    }
+
+    private static Predicate<Alert> citing(List<CaseFile.Exhibit> exhibits, Predicate<TransferFile> which) {
+        var numbers = exhibits.stream()
+                .filter(exhibit -> exhibit.transfers().anyMatch(which))
+                .map(exhibit -> exhibit.alert().number())
+                .collect(Collectors.toSet());
+        return alert -> numbers.contains(alert.number());
     }
 
     private void remember(String caseId, long number) {

@@ -12,6 +12,7 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.SignedChange;
 
 /**
@@ -34,6 +35,7 @@ public final class Waits {
 
     private final Long2ObjectOpenHashMap<List<Caller>> callers = new Long2ObjectOpenHashMap<>();
     private volatile long knownAfter = Long.MAX_VALUE;
+    private long firstReopened = Long.MAX_VALUE;
 
     Waits(Loop loop) {
         this.loop = loop;
@@ -62,10 +64,23 @@ public final class Waits {
                     && action.verb().resolvesTransfer()) {
                 shared = shared != null && isOfOneBatch(action, shared) ? shared : action;
                 end(action.transferPosition(), new End(change.position(), shared, loop.nowNanos()));
+            } else if (change.event() instanceof Event.OutcomeTold(var outcome)
+                    && outcome.kind() == PaymentOutcome.Kind.RETURN_REJECTED) {
+                // It may wait again. Only its file can tell, and so for all before it.
+                ends.remove(outcome.transferPosition());
+                knownAfter = Math.max(knownAfter, outcome.transferPosition());
+                firstReopened = Math.min(firstReopened, outcome.transferPosition());
             } else if (change.event() instanceof Event.OutcomeTold(var outcome)) {
                 end(outcome.transferPosition(), new End(change.position(), null, loop.nowNanos()));
             }
         }
+    }
+
+    /** The position of the first transfer that has had a return taken back since the last call, or the greatest number. */
+    long takeFirstReopened() {
+        long first = firstReopened;
+        firstReopened = Long.MAX_VALUE;
+        return first;
     }
 
     public void tick() {

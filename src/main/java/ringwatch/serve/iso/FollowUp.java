@@ -47,13 +47,8 @@ public final class FollowUp {
         }
     }
 
-    /**
-     * Who sent it, and to what cluster.
-     *
-     * @param keepsMessages the format in force saves which message a return came in
-     */
-    public record Context(
-            IdSpaces spaces, Currency currency, ZoneId zone, Duplicates duplicates, boolean keepsMessages) {}
+    /** Who sent it, and to what cluster. */
+    public record Context(IdSpaces spaces, Currency currency, ZoneId zone, Duplicates duplicates) {}
 
     /** Of a header, a group or a transaction. */
     static final List<String> PATHS = Stream.of(
@@ -93,6 +88,9 @@ public final class FollowUp {
     private static final Pattern PAYMENT = Pattern.compile("(?i)pacs\\.?008.*|MT ?103\\W?(STP|REMIT)?");
 
     private static final Pattern RETURN = Pattern.compile("(?i)pacs\\.?004.*");
+    /** The form of every code in ISO 20022's lists of reasons. */
+    private static final Pattern ISO_REASON = Pattern.compile("[A-Z]{2}[A-Z0-9]{2}");
+
     private static final List<String> SETTLEMENTS = List.of("ACSC", "ACCC");
 
     /** With these, a node's own report rejects a message. The transfer that has its id, if any, stands. */
@@ -107,11 +105,14 @@ public final class FollowUp {
     private final Elements own;
     private final int number;
 
+    /** The number of its message in the document. */
+    private final int sending;
+
     /** For a group, the transactions that may belong to it. */
     private final List<FollowUp> listed;
 
-    FollowUp(Kind kind, String element, Elements header, List<Elements> groups, Elements own, int number) {
-        this(kind, element, header, groups, own, number, List.of());
+    FollowUp(Kind kind, String element, Elements header, List<Elements> groups, Elements own, int number, int sending) {
+        this(kind, element, header, groups, own, number, sending, List.of());
     }
 
     private FollowUp(
@@ -121,7 +122,9 @@ public final class FollowUp {
             List<Elements> groups,
             Elements own,
             int number,
+            int sending,
             List<FollowUp> listed) {
+        this.sending = sending;
         this.kind = kind;
         this.element = element;
         this.header = header;
@@ -135,7 +138,7 @@ public final class FollowUp {
     static Optional<FollowUp> ofGroup(
             Kind kind, String element, Elements header, Elements group, List<FollowUp> transactions) {
         var listed = transactions.stream().filter(it -> it.mayBelongTo(group)).toList();
-        var it = new FollowUp(kind, element, header, List.of(group), Elements.NONE, 1, listed);
+        var it = new FollowUp(kind, element, header, List.of(group), Elements.NONE, 1, 1, listed);
         var status = Objects.requireNonNullElse(group.first("GrpSts"), "");
         boolean isFinal = status.equals("RJCT") || SETTLEMENTS.contains(status);
         boolean onlyHeadsOthers = kind == Kind.STATUS && status.isEmpty() && !transactions.isEmpty();
@@ -263,7 +266,20 @@ public final class FollowUp {
                 .toList();
         return aliases.isEmpty()
                 ? ofPayment
-                : Optional.of(new ReturnSearch(aliases, ofPayment, original, context.spaces));
+                : Optional.of(new ReturnSearch(aliases, ofPayment, ofReturned(original), context.spaces));
+    }
+
+    /** All that it says of a payment which its return has led to. Some schemes give a return's own id as its end-to-end id. */
+    private Original ofReturned(Original sought) {
+        return new Original(
+                sought.uetr(),
+                sought.txId(),
+                sought.endToEnd().filter(id -> !returnIds().contains(id)),
+                List.of(),
+                Optional.empty(),
+                StatedAccount.of(Party.PAYER, own),
+                StatedAccount.of(Party.PAYEE, own),
+                sought.stake());
     }
 
     private static Optional<Sought> search(Original original, Optional<String> instruction, IdSpaces spaces) {
@@ -338,6 +354,11 @@ public final class FollowUp {
                 .findFirst();
         var reason = ofCopy.or(() -> reasons().findFirst().filter(code -> code.length() <= MAX_REASON_CHARS))
                 .orElse("");
+        var sign = ofCopy.isPresent()
+                ? Duplicates.Sign.COPY
+                : context.duplicates.ownCodes() == null && hasOnlyPrivateCodes()
+                        ? Duplicates.Sign.UNKNOWN_CODE
+                        : Duplicates.Sign.NONE;
         if (kind == Kind.RETURN) {
             var returned = own.one("RtrdIntrBkSttlmAmt")
                     .orElseThrow(() -> BadInput.missing("RtrdIntrBkSttlmAmt", "the amount that is returned"));
@@ -354,12 +375,10 @@ public final class FollowUp {
                     Amounts.parse(returned.text(), currency),
                     kept,
                     reason,
-                    ofCopy.isPresent(),
+                    sign,
                     own.id("RtrId").isEmpty(),
-                    header.id("MsgId")
-                            .filter(_ -> context.keepsMessages)
-                            .map(Fingerprint::longDigest)
-                            .orElse(0L)));
+                    header.id("MsgId").map(Fingerprint::longDigest).orElse(0L),
+                    sending));
         } else if (rejectsAReturn()) {
             return Optional.of(new OutcomeRules.Wish(
                     PaymentOutcome.Kind.RETURN_REJECTED,
@@ -367,14 +386,23 @@ public final class FollowUp {
                     amountMinor(currency).orElse(0L),
                     0,
                     reason,
-                    ofCopy.isPresent(),
+                    sign,
                     !messages().isEmpty(),
-                    messageOfReturn()));
+                    messageOfReturn(),
+                    sending));
         } else if (isRejection()) {
-            return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.REJECTED, "", 0, reason, ofCopy.isPresent()));
+            return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.REJECTED, "", 0, reason, sign));
         }
-        return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.SETTLED, "", 0, reason, false))
+        return Optional.of(new OutcomeRules.Wish(PaymentOutcome.Kind.SETTLED, "", 0, reason, Duplicates.Sign.NONE))
                 .filter(_ -> SETTLEMENTS.contains(status()));
+    }
+
+    /** With no word of what they mean. A node's own report says what the cluster knows already. */
+    private boolean hasOnlyPrivateCodes() {
+        return reasons().findAny().isPresent()
+                && reasons().noneMatch(ISO_REASON.asMatchPredicate())
+                && explanations().findAny().isEmpty()
+                && header.id("MsgId").filter(Pacs002Writer::isOwnId).isEmpty();
     }
 
     private Stream<String> reasonsOfACopy(Duplicates duplicates) {

@@ -56,7 +56,7 @@ public final class FollowUpReader {
         } else if (OtherElement.read(xml, parent, self -> readElement(xml, self), () -> (long) messages + unread)
                 .isPresent()) {
             unread++;
-            each.accept(new FollowUp(FollowUp.Kind.UNREAD, name, Elements.NONE, List.of(), Elements.NONE, 1));
+            each.accept(new FollowUp(FollowUp.Kind.UNREAD, name, Elements.NONE, List.of(), Elements.NONE, 1, messages));
         }
     }
 
@@ -87,7 +87,7 @@ public final class FollowUpReader {
                 case "TxInf", "TxInfAndSts" -> {
                     var own = Elements.read(xml, FollowUp.PATHS);
                     totals.add(own.first(kind == FollowUp.Kind.RETURN ? "RtrdIntrBkSttlmAmt" : "OrgnlIntrBkSttlmAmt"));
-                    var listed = new FollowUp(kind, name, header, groups, own, ++number);
+                    var listed = new FollowUp(kind, name, header, groups, own, ++number, messages);
                     transactions.add(listed);
                     each.accept(listed);
                 }
@@ -102,7 +102,7 @@ public final class FollowUpReader {
             FollowUp.ofGroup(kind, name, header, group, transactions).ifPresent(each);
         }
         if (number == 0 && groups.isEmpty()) {
-            each.accept(new FollowUp(kind, name, header, groups, Elements.NONE, 1));
+            each.accept(new FollowUp(kind, name, header, groups, Elements.NONE, 1, messages));
         }
         return header;
     }

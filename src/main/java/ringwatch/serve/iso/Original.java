@@ -52,7 +52,7 @@ record Original(
             return Optional.of("payer");
         } else if (differs(payee, saved.payee(), saved)) {
             return Optional.of("payee");
-        } else if (!endToEnd.flatMap(it -> Identity.hadEndToEndId(saved, it)).orElse(true)) {
+        } else if (hasAnotherEndToEndId(saved)) {
             return Optional.of("end-to-end id");
         } else if (!Identity.cameInOneOf(saved, messages).orElse(true)) {
             return Optional.of("message");
@@ -63,12 +63,21 @@ record Original(
         return Optional.of("TxId").filter(_ -> hasAnotherTxId(saved, id) && !mayBeOfACopy);
     }
 
-    /** For a transfer that its return has led to. */
+    /** For a transfer that its return has led to. The accounts may be the return's, and so the other way round. */
     Optional<String> differenceFromReturned(Transfer saved) {
         var id = saved.id().toString();
-        boolean differs =
-                uetr.isPresent() && saved.print().isOfUetr() && !hasUetr(id.substring(id.lastIndexOf(':') + 1));
-        return Optional.of("UETR").filter(_ -> differs);
+        if (uetr.isPresent() && saved.print().isOfUetr() && !hasUetr(id.substring(id.lastIndexOf(':') + 1))) {
+            return Optional.of("UETR");
+        } else if (hasAnotherEndToEndId(saved)) {
+            return Optional.of("end-to-end id");
+        }
+        return Optional.of("payer or payee")
+                .filter(_ -> Stream.of(payer, payee)
+                        .anyMatch(it -> differs(it, saved.payer(), saved) && differs(it, saved.payee(), saved)));
+    }
+
+    private boolean hasAnotherEndToEndId(Transfer saved) {
+        return !endToEnd.flatMap(it -> Identity.hadEndToEndId(saved, it)).orElse(true);
     }
 
     /**

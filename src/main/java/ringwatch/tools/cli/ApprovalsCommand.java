@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.client.Call;
 import ringwatch.client.FollowUps;
+import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
 
@@ -18,8 +19,8 @@ import ringwatch.tools.command.Printing;
 final class ApprovalsCommand extends Printing {
     private static final int PAGE = 1000;
 
-    /** Whose answer it is. */
-    static final class Answerer {
+    /** Who asks. */
+    static final class Caller {
         @Mixin
         private DirOption dir = new DirOption();
 
@@ -29,19 +30,29 @@ final class ApprovalsCommand extends Printing {
                 description = "Holds your own token. Default: the admin token in DIR.")
         private @Nullable Path tokenFile;
 
+        RingwatchClient connect() throws IOException {
+            return dir.connectAs(tokenFile);
+        }
+    }
+
+    /** An answer to one request. */
+    static final class Answerer {
+        @Mixin
+        private Caller caller = new Caller();
+
         @Parameters(paramLabel = "ID", description = "As `approvals list` shows.")
         private String id = "";
 
         void answer(boolean approve, @Nullable String seen) throws IOException {
-            try (var client = dir.connectAs(tokenFile)) {
+            try (var client = caller.connect()) {
                 new FollowUps(client).answer(id, approve, seen).join().orThrow();
             }
         }
     }
 
     @Command(name = "list", description = "Lists each request's id, who asked, when, and for what.")
-    void list(@Mixin DirOption dir) {
-        try (var client = dir.connect()) {
+    void list(@Mixin Caller caller) throws IOException {
+        try (var client = caller.connect()) {
             var page = client.page("approvals", null, PAGE).join().orThrow().json();
             while (!page.required("items").isEmpty()) {
                 for (var item : page.required("items")) {
@@ -63,9 +74,9 @@ final class ApprovalsCommand extends Printing {
 
     @Command(name = "show", description = "Prints a request as JSON, with all that bears on it.")
     void show(
-            @Mixin DirOption dir,
-            @Parameters(paramLabel = "ID", description = "As `approvals list` shows.") String id) {
-        try (var client = dir.connect()) {
+            @Mixin Caller caller, @Parameters(paramLabel = "ID", description = "As `approvals list` shows.") String id)
+            throws IOException {
+        try (var client = caller.connect()) {
             out().println(client.get("/v1/approvals/" + Call.encode(id))
                     .join()
                     .orThrow()

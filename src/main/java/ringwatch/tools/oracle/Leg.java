@@ -2,6 +2,7 @@ package ringwatch.tools.oracle;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
@@ -28,10 +29,13 @@ final class Leg implements Step {
 
     private long rejectedHereAt = Long.MAX_VALUE;
 
-    /** For the position of each outcome, whether the outcomes through it undo the transfer. */
-    private @Nullable TreeMap<Long, Boolean> outcomes;
+    private long charges;
+
+    /** For the position of each outcome, what the outcomes through it say: undone, paid, or with none that stands, nothing. */
+    private @Nullable TreeMap<Long, Optional<Boolean>> outcomes;
 
     private boolean wasRejectedByABank;
+    private boolean wasSettled;
 
     Leg(Twin twin, long position, long forgottenThrough, Account payer, Account payee) {
         this.twin = twin;
@@ -51,18 +55,22 @@ final class Leg implements Step {
 
     /** It adds the returns up itself, and does not take the event's word that it undoes the transfer. */
     void conclude(long at, PaymentOutcome outcome) {
-        returned +=
-                outcome.kind() == PaymentOutcome.Kind.RETURN_REJECTED ? -outcome.amountMinor() : outcome.amountMinor();
+        int sign = outcome.kind() == PaymentOutcome.Kind.RETURN_REJECTED ? -1 : 1;
+        returned += sign * outcome.amountMinor();
+        charges += sign * outcome.keptMinor();
         wasRejectedByABank |= outcome.kind() == PaymentOutcome.Kind.REJECTED;
+        wasSettled |= outcome.kind() == PaymentOutcome.Kind.SETTLED;
         if (outcomes == null) {
             outcomes = new TreeMap<>();
         }
-        outcomes.put(at, wasRejectedByABank || returned >= amount);
+        boolean isUndone = wasRejectedByABank || returned == amount || (returned > 0 && returned + charges == amount);
+        outcomes.put(at, isUndone || wasSettled || returned > 0 ? Optional.of(isUndone) : Optional.empty());
     }
 
     boolean isUndoneBefore(long judged, boolean settlementsStand) {
-        var told = outcomes == null ? null : outcomes.lowerEntry(judged);
-        return (told != null && told.getValue()) || (rejectedHereAt < judged && (told == null || !settlementsStand));
+        var last = outcomes == null ? null : outcomes.lowerEntry(judged);
+        var told = last == null ? Optional.<Boolean>empty() : last.getValue();
+        return told.orElse(false) || (rejectedHereAt < judged && (told.isEmpty() || !settlementsStand));
     }
 
     boolean sees(Leg other) {

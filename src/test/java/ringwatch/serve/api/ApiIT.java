@@ -158,7 +158,7 @@ class ApiIT {
                                 'from_mule':'hold','reported':'review','pass_through':'review'},
                      'min_amounts':{},'banks':{},'release_clean_timeouts':true,
                      'second_approval_from':null,'hold_for':null,'on_expiry':null,'field_names':{},'submitters':[],
-                     'duplicate_codes':[],'account_patterns':{},'banks_resolve':[],'high_risk_countries':['KP'],'seen':%s}""".formatted(version, seen)));
+                     'duplicate_codes':null,'account_patterns':{},'banks_resolve':[],'high_risk_countries':['KP'],'seen':%s}""".formatted(version, seen)));
         }
         assertThat(admin.submit(transfer("under-new-rules")).ok().get("rules_version"))
                 .isEqualTo(version);

@@ -64,6 +64,8 @@ class ConsoleBanksIT extends ConsoleStory {
 
     @Test
     void anAdminGivesABankRulesOfItsOwnAndTakesThemAway() {
+        admin.as("bank", "a.b");
+        admin.as("bank", "south");
         admin.overwrite("/v1/rules", "{'banks':{'a.b':{'actions':{'ring':'review'}}}}")
                 .ok();
         signIn(admin);

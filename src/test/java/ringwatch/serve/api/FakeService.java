@@ -142,6 +142,11 @@ class FakeService implements Service, Intake, Results, Imports {
     }
 
     @Override
+    public CompletableFuture<Read<List<String>>> banks() {
+        return found(List.of("a", "b"));
+    }
+
+    @Override
     public Casework casework() {
         throw new UnsupportedOperationException("Casework is tested on real stores");
     }

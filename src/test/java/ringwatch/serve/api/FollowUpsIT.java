@@ -457,6 +457,7 @@ class FollowUpsIT extends ConsoleStory {
 
     @Test
     void aSchemesOwnCodeMayBeExplainedAsADuplicate() {
+        admin.overwrite("/v1/rules", "{'duplicate_codes':[]}").ok();
         north.submit(transfer("coded")).ok();
         var reason = "<StsRsnInf><Rsn><Prtry>E004</Prtry></Rsn><AddtlInf>%s</AddtlInf></StsRsnInf>";
 

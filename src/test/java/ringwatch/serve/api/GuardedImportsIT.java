@@ -90,7 +90,7 @@ class GuardedImportsIT extends CaseworkStory {
                 .json();
         assertThat(admin.get("/v1/accounts/GROUP").body()).doesNotContain("trusted");
 
-        ben.post("/v1/approvals/" + request.get("id").asString(), "{'approve':true}")
+        admin.post("/v1/approvals/" + request.get("id").asString(), "{'approve':true}")
                 .ok();
         assertThat(admin.get("/v1/accounts/GROUP").body()).contains("trusted");
     }

@@ -80,14 +80,14 @@ class MovementIT {
         admin.overwrite("/v1/rules", "{'second_approval_from':'1000'}").ok();
         var settled = "{'outcome':'settled'}";
 
-        var asked = admin.once().post("/v1/transfers/north:large/outcome", settled);
+        var asked = second.once().post("/v1/transfers/north:large/outcome", settled);
         north.post("/v1/transfers/own/outcome", settled).ok();
-        admin.post("/v1/transfers/north:small/outcome", settled).ok();
-        admin.post("/v1/transfers/north:approved/outcome", settled).ok();
+        second.post("/v1/transfers/north:small/outcome", settled).ok();
+        second.post("/v1/transfers/north:approved/outcome", settled).ok();
 
         assertThat(asked.status()).isEqualTo(202);
         assertThat(moneyOf(north, "large")).isEqualTo("waiting");
-        approve(second, asked);
+        approve(admin, asked);
         assertThat(moneyOf(north, "large")).isEqualTo("paid");
         assertThat(north.get("/v1/resolutions").ok().get("items")).isEmpty();
         approve(second, admin.overwrite("/v1/rules", "{'second_approval_from':null}"));

@@ -36,6 +36,7 @@ class ReasonsIT {
         north = Caller.adminAt(cluster, 2).as("bank", "north");
         south = Caller.adminAt(cluster, 3).as("bank", "south");
         pilot = Caller.adminAt(cluster, 4).as("bank", "pilot");
+        admin.as("bank", "watcher");
         admin.post("/v1/rules", """
                 {'banks':{'pilot':{'actions':{'ring':'review','from_mule':'watch','near_mule':'watch','reported':'off'},
                  'min_amounts':{'mule':'50'}},'watcher':{'actions':{'ring':'watch'}}}}""").ok();

@@ -33,6 +33,8 @@ class TwoNamesIT extends CaseworkStory {
                 "/v1/high-risk|{'country':'KP'}|{'country':'KP','remove':true}",
                 "/v1/accounts|{'account':'A','customer':'c'}|{'account':'A'}",
                 "/v1/accounts|{'account':'B','country':'IR'}|{'account':'B','country':'DE'}",
+                "/v1/accounts|{'account':'C','bank':'south'}|{'account':'C'}",
+                "/v1/accounts|{'account':'D','bank':'south'}|{'account':'D','bank':'north'}",
                 "/v1/identifiers|{'customer':'c','kind':'device','value':'d71'}|{'customer':'c','kind':'device','value':'d71','remove':true}",
                 "/v1/retention|{'records':null}|{'records':'P400D'}"
             })
@@ -170,6 +172,55 @@ class TwoNamesIT extends CaseworkStory {
 
         save(north, "own");
         tell(north, "own", "rejected").ok();
+    }
+
+    @Test
+    void onlyAnAdminApprovesTrustAndWhoeverAskedCanWithdrawIt() {
+        admin.submit(Caller.transfer("sweep", "T1", "T2", "10")).ok();
+        var trust = "{'action':'trust','why':'A treasury'}";
+        var withdrawn = ana.post("/v1/accounts/T1/actions", trust).json();
+        var asked = ana.post("/v1/accounts/T2/actions", trust);
+
+        ben.post("/v1/approvals/" + asked.json().get("id").asString(), "{'approve':true}")
+                .isProblem(403, "role");
+
+        assertThat(asked.json().get("role").asString()).isEqualTo("admin");
+        ana.post("/v1/approvals/" + withdrawn.get("id").asString(), "{'approve':false}")
+                .ok();
+        approve(asked).ok();
+    }
+
+    @Test
+    void aTokenThatWasOnlyAskedForMakesNoBankAndOneThatHasExpiredDoes() throws InterruptedException {
+        var declined = askForBank("declined", "P1D").json();
+        admin.post("/v1/approvals/" + declined.get("id").asString(), "{'approve':false}")
+                .ok();
+        eve.delete("/v1/tokens/"
+                        + askForBank("revoked", "P1D").json().at("/what/id").asString())
+                .ok();
+        var granted = askForBank("former", "PT20S");
+        approve(granted).ok();
+        cluster.await("it has expired", () -> !admin.get("/v1/tokens").body().contains("former"));
+
+        var rule = "{'banks':{'%s':{'actions':{'ring':'hold'}}}}";
+        for (var bank : List.of("declined", "revoked", "Former", "nobody")) {
+            eve.overwrite("/v1/rules", rule.formatted(bank)).isProblem(400, "has had a token");
+        }
+        assertThat(eve.overwrite("/v1/rules", rule.formatted("former")).status())
+                .isEqualTo(202);
+    }
+
+    @Test
+    void theFoldersTokenAloneSettlesALargeHold() {
+        admin.post("/v1/flags", "{'subject':'BIG','flag':'mule'}").ok();
+        admin.submit(Caller.transfer("large", "P9", "BIG", "50000")).ok();
+
+        assertThat(tell(eve, "large", "settled").status()).isEqualTo(202);
+        tell(admin, "large", "settled").ok();
+    }
+
+    private static Caller.Got askForBank(String name, String life) {
+        return eve.post("/v1/tokens", "{'name':'%s','role':'bank','expires':'%s'}".formatted(name, life));
     }
 
     private static void save(Caller sender, String id) {

@@ -39,7 +39,7 @@ public final class Messages {
 
     static FollowUp.Context context(List<String> idPrefixes, Currency currency) {
         return new FollowUp.Context(
-                new IdSpaces(idPrefixes, List.of()), currency, ZoneOffset.UTC, new Duplicates(List.of()), true);
+                new IdSpaces(idPrefixes, List.of()), currency, ZoneOffset.UTC, new Duplicates(List.of()));
     }
 
     /** To a number at the usual agent. */

@@ -36,8 +36,7 @@ public record Standing(
             var transfer = payment.transfer();
             return new Standing(
                     transfer,
-                    Movement.isUndone(
-                            keys, facts, transfer.id(), wanted.savedAt, wanted.position, wanted.settlementsStand),
+                    Movement.isUndone(keys, facts, transfer, wanted.savedAt, wanted.position, wanted.settlementsStand),
                     wanted.settlementsStand && payment instanceof Event.History);
         });
     }

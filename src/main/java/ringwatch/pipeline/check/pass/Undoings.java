@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import java.util.List;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Saved;
 import ringwatch.cluster.ledger.SavedEvents;
 
@@ -56,7 +57,7 @@ final class Undoings {
     }
 
     private void note(Saved saved) {
-        if (saved.event() instanceof Event.OutcomeTold(var outcome) && outcome.undoes()) {
+        if (saved.event() instanceof Event.OutcomeTold(var outcome) && outcome.kind() != PaymentOutcome.Kind.SETTLED) {
             add(outcome.transferPosition());
         } else if (saved.event() instanceof Event.Acted(var action) && action.verb() == Action.Verb.REJECT) {
             // One of an early format names no position, and may mean any.
