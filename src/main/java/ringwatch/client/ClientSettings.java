@@ -18,6 +18,7 @@ import ringwatch.base.config.AdminAccess;
  * @param threads each has its own connection to each node
  * @param retryFor how long after its start a call is still sent again; zero to send each call once, but for a change that first has to learn its position
  * @param bank that a switch's token acts as, in each call that names none
+ * @param overwrites whether a change with no position replaces whatever was there when it was called, and does not get 428
  */
 public record ClientSettings(
         List<URI> nodes,
@@ -25,7 +26,8 @@ public record ClientSettings(
         Optional<Path> authority,
         int threads,
         Duration retryFor,
-        Optional<String> bank) {
+        Optional<String> bank,
+        boolean overwrites) {
     private static final Duration DEFAULT_RETRY_FOR = Duration.ofMinutes(2);
     private static final int MAX_PORT = 65_535;
 
@@ -38,16 +40,16 @@ public record ClientSettings(
     }
 
     public ClientSettings(List<URI> nodes, String token, Optional<Path> authority, int threads, Duration retryFor) {
-        this(nodes, token, authority, threads, retryFor, Optional.empty());
+        this(nodes, token, authority, threads, retryFor, Optional.empty(), false);
     }
 
     public ClientSettings(List<URI> nodes, String token, Optional<Path> authority) {
         this(nodes, token, authority, 1, DEFAULT_RETRY_FOR);
     }
 
-    /** The nodes that hold the graph, as the admin. */
+    /** The nodes that hold the graph, as the admin, whose command says what is to hold from now on. */
     public static ClientSettings of(AdminAccess folder) {
-        return new ClientSettings(folder.graphUrls(), folder.adminToken(), folder.authority());
+        return new ClientSettings(folder.graphUrls(), folder.adminToken(), folder.authority()).overwriting();
     }
 
     /** {@link URI} itself knows no default port, and no host with an underscore. */
@@ -70,22 +72,27 @@ public record ClientSettings(
     }
 
     public ClientSettings withNodes(List<URI> nodes) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor, bank);
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank, overwrites);
     }
 
     public ClientSettings withToken(String token) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor, bank);
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank, overwrites);
     }
 
     public ClientSettings withBank(String name) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor, Optional.of(name));
+        return new ClientSettings(nodes, token, authority, threads, retryFor, Optional.of(name), overwrites);
+    }
+
+    /** For a program that owns what it sets, such as a nightly feed. */
+    public ClientSettings overwriting() {
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank, true);
     }
 
     public ClientSettings withThreads(int threads) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor, bank);
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank, overwrites);
     }
 
     public ClientSettings withRetryFor(Duration retryFor) {
-        return new ClientSettings(nodes, token, authority, threads, retryFor, bank);
+        return new ClientSettings(nodes, token, authority, threads, retryFor, bank, overwrites);
     }
 }

@@ -7,8 +7,8 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The calls that follow a decision. The cluster knows each of them when it comes again, so the client repeats them after a lost answer,
- * as it does transfers. Any thread may use it.
+ * The calls that follow a decision. The cluster knows an outcome, a report or a flag when it comes again, so the client repeats those after a
+ * lost answer. It never repeats an action or an answer to a request: a copy that it left behind could let money go later. Any thread may use it.
  */
 public record FollowUps(RingwatchClient client) {
     /** The transfer's present status, as a pacs.002. */
@@ -64,7 +64,9 @@ public record FollowUps(RingwatchClient client) {
 
     /** A bank can flag only an account whose row names it. A second copy undoes no removal that came after the call. */
     public CompletableFuture<Reply> flagMule(String account) {
-        return post("/v1/flags", object().put("subject", account).put("flag", "mule"));
+        return client.overwrite(
+                callOf("/v1/flags", object().put("subject", account).put("flag", "mule"))
+                        .asRepeatable());
     }
 
     public CompletableFuture<Reply> trace(String transfer, int hops, Duration within) {
@@ -78,9 +80,9 @@ public record FollowUps(RingwatchClient client) {
 
     /** With the {@code seen} of the request as it was read, which an approval needs if there is a warning in its standing. */
     public CompletableFuture<Reply> answer(String requestId, boolean approve, @Nullable String seen) {
-        return post(
+        return client.call(callOf(
                 "/v1/approvals/" + Call.encode(requestId),
-                object().put("approve", approve).put("seen", seen));
+                object().put("approve", approve).put("seen", seen)));
     }
 
     /** Those that a row with this {@code rules_version} was decided by. */
@@ -89,9 +91,9 @@ public record FollowUps(RingwatchClient client) {
     }
 
     private CompletableFuture<Reply> act(String transfer, String action, String why) {
-        return post(
+        return client.call(callOf(
                 "/v1/transfers/" + Call.encode(transfer) + "/actions",
-                object().put("action", action).put("why", why));
+                object().put("action", action).put("why", why)));
     }
 
     private CompletableFuture<Reply> outcome(String transfer, ObjectNode body) {
@@ -99,8 +101,11 @@ public record FollowUps(RingwatchClient client) {
     }
 
     private CompletableFuture<Reply> post(String path, ObjectNode body) {
-        return client.call(Call.post(path, Call.JSON, JsonMapper.shared().writeValueAsBytes(body))
-                .asRepeatable());
+        return client.call(callOf(path, body).asRepeatable());
+    }
+
+    private static Call callOf(String path, ObjectNode body) {
+        return Call.post(path, Call.JSON, JsonMapper.shared().writeValueAsBytes(body));
     }
 
     private static ObjectNode object() {

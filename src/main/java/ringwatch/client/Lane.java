@@ -1,5 +1,6 @@
 package ringwatch.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.vertx.core.Future;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -43,6 +45,10 @@ final class Lane extends VerticleBase {
     private static final int OVERTAKEN = 412;
     private static final int REFUSED = 429;
     private static final int UNKNOWN = 504;
+
+    /** Their causes can end, so they say nothing of an earlier copy that arrives later. */
+    private static final Set<Integer> PASSING_REFUSALS = Set.of(403, 404, 409);
+
     private static final Pattern SECONDS = Pattern.compile("\\d{1,3}");
 
     private final ClientSettings settings;
@@ -228,6 +234,9 @@ final class Lane extends VerticleBase {
         private boolean maybeSaved;
         private boolean hasToken;
 
+        /** No node has answered some attempt, which may yet arrive. */
+        private boolean mayStillLand;
+
         /** Ends it as its last attempt did. Null unless the next attempt needs a token of the budget. */
         private @Nullable Runnable ending;
 
@@ -266,7 +275,8 @@ final class Lane extends VerticleBase {
                         System.nanoTime() + MILLISECONDS.toNanos(statedMillis(headers.get("retry-after")));
             }
             boolean isUnserved = Link.isAway(status);
-            maybeSaved |= status == UNKNOWN || Link.isAwayByProxy(status, headers);
+            mayStillLand |= Link.isAwayByProxy(status, headers) || (status == UNKNOWN && !Link.isProblem(headers));
+            maybeSaved |= status == UNKNOWN || mayStillLand;
             if (status == REFUSED) {
                 refusals++;
                 allRefusals.increment();
@@ -286,6 +296,8 @@ final class Lane extends VerticleBase {
             } else if (isInDoubt() && (status == REFUSED || status == OVERTAKEN || isUnserved)) {
                 // Each of these would say that nothing was saved.
                 endInDoubt(link, "The last answer was " + status);
+            } else if (mayStillLand && call.isChange() && !call.isChunk() && PASSING_REFUSALS.contains(status)) {
+                endInDoubt(link, "The last answer was " + status + " " + new String(body, UTF_8).strip());
             } else if (status == UNKNOWN && call.isChange() && !Link.isProblem(headers)) {
                 endInDoubt(link, "A proxy answered " + status);
             } else {
@@ -320,6 +332,7 @@ final class Lane extends VerticleBase {
         @Override
         public void lost(Link link, boolean sent, String cause) {
             maybeSaved |= sent;
+            mayStillLand |= sent;
             moves += sent ? 1 : 0;
             if (sent && !call.repeatable()) {
                 fail(link.url() + " did not answer (" + cause + "), so the change may or may not be saved");

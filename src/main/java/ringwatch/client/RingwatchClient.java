@@ -30,8 +30,8 @@ import ringwatch.base.config.AdminAccess;
  * silence. When {@link ClientSettings#retryFor} has passed, the last answer stands, or else {@link CallFailed}. But transfers that an attempt may have
  * saved end with 504. A change that an attempt may have saved never ends with 412, 429, 502, 503 or a proxy's 504, but with {@link CallFailed}.
  *
- * <p>A change undoes nothing that is saved after it was called, or after the answer that it names with {@link Call#after}. It then
- * ends with 412. To give a call up, cancel its future.
+ * <p>A change undoes nothing that is saved after the answer that it names with {@link Call#after}, and then ends with 412. If it names
+ * none, it ends with 428 rather than replace anything, unless the client is {@linkplain ClientSettings#overwriting overwriting}. To give a call up, cancel its future.
  */
 public final class RingwatchClient implements AutoCloseable {
     private static final long FIRST_LANE_NANOS = MILLISECONDS.toNanos(500);
@@ -80,7 +80,11 @@ public final class RingwatchClient implements AutoCloseable {
 
     /** Any call of the API. */
     public CompletableFuture<Reply> call(Call call) {
-        return call.lacksPosition() ? openCalls.start(() -> positions.send(call)) : call(call, System.nanoTime());
+        return settings.overwrites() && call.lacksPosition() ? overwrite(call) : call(call, System.nanoTime());
+    }
+
+    CompletableFuture<Reply> overwrite(Call change) {
+        return openCalls.start(() -> positions.send(change));
     }
 
     private CompletableFuture<Reply> call(Call given, long startNanos) {

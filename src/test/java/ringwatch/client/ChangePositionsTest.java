@@ -7,6 +7,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,19 @@ class ChangePositionsTest {
             assertThat(node.seen)
                     .extracting(call -> call.request().getHeader(Call.POSITION_HEADER))
                     .containsExactly("10", "20");
+        }
+    }
+
+    @Test
+    void byDefaultAChangeVouchesForNothingThatItsCallerHasNotSeen() {
+        try (var node = new FakeNode(answer(428, 20));
+                var client = new RingwatchClient(
+                        new ClientSettings(FakeNode.settings(node).nodes(), "secret", Optional.empty()))) {
+            assertThat(client.call(CHANGE).join().status()).isEqualTo(428);
+
+            assertThat(node.seen)
+                    .singleElement()
+                    .matches(call -> call.request().getHeader(Call.POSITION_HEADER) == null);
         }
     }
 

@@ -118,12 +118,29 @@ class DoubtTest {
 
     @Test
     void aChangeThatIsSentAgainStaysInDoubtHoweverItsLastAttemptFails() {
-        List<Handler<FakeNode.Seen>> endings =
-                List.of(BEHIND, HANG_UP, call -> call.answer(429, "{}"), call -> call.answer(412, "{}"));
+        List<Handler<FakeNode.Seen>> endings = List.of(
+                BEHIND,
+                HANG_UP,
+                call -> call.answer(429, "{}"),
+                call -> call.answer(412, "{}"),
+                call -> call.answer(409, "{}"),
+                call -> call.answer(404, "{}"));
 
         assertThat(endings)
                 .allSatisfy(last -> assertThatThrownBy(() -> statusOf(CHANGE.asRepeatable(), NO_NODE, last))
                         .hasMessageContaining(DOUBT));
+    }
+
+    @Test
+    void aReleaseOrAnApprovalThatGetsNoAnswerIsNotSentAgain() {
+        try (var node = new FakeNode(HANG_UP);
+                var client = new RingwatchClient(FakeNode.settings(node).withRetryFor(Duration.ofSeconds(5)))) {
+            var calls = new FollowUps(client);
+
+            assertThatThrownBy(calls.release("T1", "why")::join).hasMessageContaining(DOUBT);
+            assertThatThrownBy(calls.answer("R1", true)::join).hasMessageContaining(DOUBT);
+            assertThat(node.seen).hasSize(2);
+        }
     }
 
     @Test

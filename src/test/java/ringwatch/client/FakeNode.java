@@ -106,7 +106,8 @@ public final class FakeNode implements AutoCloseable {
     }
 
     public static ClientSettings settings(FakeNode... nodes) {
-        return new ClientSettings(Stream.of(nodes).map(node -> node.url).toList(), "secret", Optional.empty());
+        return new ClientSettings(Stream.of(nodes).map(node -> node.url).toList(), "secret", Optional.empty())
+                .overwriting();
     }
 
     @Override

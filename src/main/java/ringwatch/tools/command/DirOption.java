@@ -46,6 +46,6 @@ public final class DirOption {
         var folder = folder();
         return tokenFile == null
                 ? clientSettings()
-                : new ClientSettings(folder.urls(), Files.readString(tokenFile), folder.authority());
+                : new ClientSettings(folder.urls(), Files.readString(tokenFile), folder.authority()).overwriting();
     }
 }

@@ -54,8 +54,9 @@ final class KafkaTopics implements AutoCloseable {
 
     /** Without partitions it gets the brokers' default. */
     record Topic(String name, Optional<Integer> partitions, Map<String, String> configs) {
+        /** Keys repeat, so compaction would drop results that no reader has seen. */
         static Topic ofResults(String name) {
-            return new Topic(name, Optional.empty(), Map.of());
+            return new Topic(name, Optional.empty(), Map.of(CLEANUP, "delete"));
         }
 
         /** Only closed segments are compacted, and each start reads the whole topic. */
@@ -191,9 +192,12 @@ final class KafkaTopics implements AutoCloseable {
         if (mustOutliveADisk && fewest >= COPIES) {
             require(topic, config.get(IN_SYNC), value -> Integer.parseInt(value) > 1, "2");
         }
-        if (topic.configs.containsKey(CLEANUP)) {
-            require(topic, config.get(CLEANUP), "compact"::equals, "compact");
-        }
+        var cleanup = Objects.requireNonNull(topic.configs.get(CLEANUP));
+        require(
+                topic,
+                config.get(CLEANUP),
+                value -> value.equals(cleanup) || (value.isEmpty() && cleanup.equals("delete")),
+                cleanup);
     }
 
     private Config configOf(String topic) {

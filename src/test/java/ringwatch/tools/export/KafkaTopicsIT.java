@@ -28,7 +28,7 @@ class KafkaTopicsIT {
 
     @Test
     void topicsGetThreeCopiesThoughABrokerIsDownAndUnsafeOnesAreRefused() throws Exception {
-        try (var first = new KafkaStore(scratch.resolve("1"), UNCLEAN + "=true");
+        try (var first = new KafkaStore(scratch.resolve("1"), UNCLEAN + "=true", "log.cleanup.policy=compact");
                 var _ = first.furtherBroker(scratch.resolve("2"), 2);
                 var third = first.furtherBroker(scratch.resolve("3"), 3);
                 var admin = first.admin()) {
@@ -52,8 +52,18 @@ class KafkaTopicsIT {
             assertRefused(first, admin, "a.decisions", UNCLEAN, "true");
             assertRefused(first, admin, "b.cases", "min.insync.replicas", "1");
             assertRefused(first, admin, "c.bookmark", "cleanup.policy", "compact,delete");
+            assertRefused(first, admin, "d.alerts", "cleanup.policy", "compact");
+            var results = new ConfigResource(ConfigResource.Type.TOPIC, "new.decisions");
+            assertThat(admin.describeConfigs(List.of(results))
+                            .values()
+                            .get(results)
+                            .get()
+                            .get("cleanup.policy")
+                            .value())
+                    .isEqualTo("delete");
 
-            admin.createTopics(List.of(new NewTopic("old.alerts", 1, (short) 1)))
+            admin.createTopics(List.of(
+                            new NewTopic("old.alerts", 1, (short) 1).configs(Map.of("cleanup.policy", "delete"))))
                     .all()
                     .get();
             assertThatThrownBy(() -> ExportIT.open(first.target("old")).close())
@@ -79,7 +89,7 @@ class KafkaTopicsIT {
 
     private static void assertRefused(KafkaStore kafka, Admin admin, String topic, String setting, String value)
             throws Exception {
-        var configs = new HashMap<>(Map.of("min.insync.replicas", "2", UNCLEAN, "false"));
+        var configs = new HashMap<>(Map.of("min.insync.replicas", "2", UNCLEAN, "false", "cleanup.policy", "delete"));
         configs.put(setting, value);
         admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3).configs(configs)))
                 .all()
