@@ -111,6 +111,11 @@ final class NodeControls implements Controls {
     }
 
     @Override
+    public void putOffErasing() {
+        holds.renew();
+    }
+
+    @Override
     public CompletableFuture<Read<Part>> part(Cursor cursor) {
         holds.renew();
         return pageTurns.read(() -> read(cursor));

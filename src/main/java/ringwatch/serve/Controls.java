@@ -43,6 +43,9 @@ public interface Controls {
     /** The start of a backup. It has all that was acknowledged before the call. */
     CompletableFuture<Read<Snapshot>> snapshot();
 
+    /** Keeps all nodes from erasing for a while, as each page of a backup does. */
+    void putOffErasing();
+
     /** Missing if the cursor is not from a snapshot of this cluster. */
     CompletableFuture<Read<Part>> part(Cursor cursor);
 

@@ -66,6 +66,12 @@ public record BackupKeys(Path file, List<Key> keys) {
                 .findFirst();
     }
 
+    /** Whether a later line has another key of the same cluster, after the last that has this one. */
+    public boolean isReplaced(Key key) {
+        return keys.subList(keys.lastIndexOf(key) + 1, keys.size()).stream()
+                .anyMatch(later -> later.cluster.equals(key.cluster));
+    }
+
     BackupKeys withNewKeyFor(UUID cluster) {
         var added = new Key(cluster.toString(), Tokens.random());
         return new BackupKeys(

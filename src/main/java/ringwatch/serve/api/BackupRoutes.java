@@ -29,12 +29,14 @@ final class BackupRoutes {
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/backup", Access.ADMIN, this::snapshot);
-        routes.add(
-                "GET",
-                "/v1/backup/lineage",
-                Access.ADMIN,
-                _ -> CompletableFuture.completedFuture(Reply.ok(BINARY, Backup.LINEAGE.seal(lineage))));
+        routes.add("GET", "/v1/backup/lineage", Access.ADMIN, _ -> lineage());
         routes.add("GET", "/v1/backup/{cursor}", Access.ADMIN, this::part);
+    }
+
+    /** A backup asks again and again, to show that it runs even while it takes no page. */
+    private CompletionStage<Reply> lineage() {
+        service.controls().putOffErasing();
+        return CompletableFuture.completedFuture(Reply.ok(BINARY, Backup.LINEAGE.seal(lineage)));
     }
 
     private CompletionStage<Reply> snapshot(Call call) {

@@ -9,6 +9,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Member;
 import ringwatch.cluster.ledger.Archives;
 import ringwatch.cluster.log.ReplicatedLog;
+import ringwatch.serve.shelf.Shelf;
 
 /**
  * Copies the log from one of its followers, a page at a time, and tells the ledger how far it has come. Each page begins with the
@@ -53,7 +54,7 @@ public final class Archiver {
         /** It tries again by itself. */
         void onSetback(String cause);
 
-        /** It has stopped, and a new start would fare no better. */
+        /** It has stopped, and only an operator or a new start can help. */
         void onRefused(String cause);
     }
 
@@ -223,7 +224,11 @@ public final class Archiver {
     }
 
     private void onDiskFailed(IOException failure) {
-        listener.onSetback("cannot write the archive: " + failure.getMessage());
+        if (failure instanceof Shelf.KeysRefused) {
+            refuse("The store no longer takes the archiver's keys: " + failure.getMessage());
+        } else {
+            listener.onSetback("cannot write the archive: " + failure.getMessage());
+        }
     }
 
     private void onOutrun(long trimmedThrough) {

@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,6 +57,11 @@ public final class Backup {
     /** Two pages, and a part on its way to S3. */
     private static final long HEAP_BYTES_PER_SHARD = 48 << 20;
 
+    /** Each call of it keeps the nodes from erasing for 30 s, which must go on while the shelf is away. */
+    private static final String LINEAGE_PATH = "/v1/backup/lineage";
+
+    private static final int SIGN_OF_LIFE_SECONDS = 5;
+
     private static final int NOTE_TRIES = 20;
     private static final long NOTE_RETRY_NANOS = Nanos.millis(250);
 
@@ -73,13 +80,22 @@ public final class Backup {
             throws IOException, InterruptedException, ExecutionException {
         var snapshot = fetch(cluster, "/v1/backup?with_lineage=true&id=" + UUID.randomUUID(), Snapshot.SEALED::open)
                 .join();
-        var lineage = fetch(cluster, "/v1/backup/lineage", LINEAGE::open).join();
-        return take(
-                snapshot,
-                lineage,
-                cursor -> fetch(cluster, "/v1/backup/" + cursor.text() + "?packed=true", PackedPart::in),
-                shelf,
-                keying.apply(snapshot.ledger()));
+        var lineage = fetch(cluster, LINEAGE_PATH, LINEAGE::open).join();
+        try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = timer.scheduleWithFixedDelay(
+                    () -> {
+                        var _ = cluster.get(LINEAGE_PATH);
+                    },
+                    SIGN_OF_LIFE_SECONDS,
+                    SIGN_OF_LIFE_SECONDS,
+                    TimeUnit.SECONDS);
+            return take(
+                    snapshot,
+                    lineage,
+                    cursor -> fetch(cluster, "/v1/backup/" + cursor.text() + "?packed=true", PackedPart::in),
+                    shelf,
+                    keying.apply(snapshot.ledger()));
+        }
     }
 
     static Backup take(

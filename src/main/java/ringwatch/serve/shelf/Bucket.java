@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
@@ -23,8 +25,9 @@ import software.amazon.awssdk.utils.Md5Utils;
  * @param prefix empty, or with a slash at its end
  */
 record Bucket(S3Client client, String name, String prefix) {
-    private static final int CONFLICT = 409;
     private static final int PRECONDITION_FAILED = 412;
+    private static final Set<String> OF_BAD_KEYS = Set.of(
+            "ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch");
 
     String keyOf(String file) {
         return prefix + file;
@@ -37,8 +40,11 @@ record Bucket(S3Client client, String name, String prefix) {
         } catch (NoSuchKeyException _) {
             throw new NoSuchFileException(url);
         } catch (S3Exception e) {
-            if (e.statusCode() == PRECONDITION_FAILED || e.statusCode() == CONFLICT) {
+            if (e.statusCode() == PRECONDITION_FAILED) {
                 throw new FileAlreadyExistsException(url, null, "another writer came first");
+            } else if (e.awsErrorDetails() != null
+                    && OF_BAD_KEYS.contains(String.valueOf(e.awsErrorDetails().errorCode()))) {
+                throw new Shelf.KeysRefused(url + ": " + e.getMessage(), e);
             }
             throw new IOException(url + ": " + e.getMessage(), e);
         } catch (SdkException e) {
@@ -75,6 +81,22 @@ record Bucket(S3Client client, String name, String prefix) {
         }
     }
 
+    /** Of a file that exists. A store that passes over conditions would let two writers replace each other's files. */
+    void requireConditionalWrites(String file) throws IOException {
+        var bytes = get(file, null).asByteArrayUnsafe();
+        for (var request : List.of(
+                PutObjectRequest.builder().ifNoneMatch("*"),
+                PutObjectRequest.builder().ifMatch("\"0\""))) {
+            try {
+                var _ = send(file, bytes, request);
+            } catch (FileAlreadyExistsException _) {
+                continue;
+            }
+            throw new IOException(
+                    "The store of s3://" + name + " does not honour If-None-Match and If-Match on writes");
+        }
+    }
+
     void delete(String file) throws IOException {
         var _ = call(file, s3 -> s3.deleteObject(delete -> delete.bucket(name).key(keyOf(file))));
     }
@@ -85,7 +107,10 @@ record Bucket(S3Client client, String name, String prefix) {
     }
 
     private String send(String file, byte[] bytes, PutObjectRequest.Builder request) throws IOException {
-        request.bucket(name).key(keyOf(file)).contentMD5(Md5Utils.md5AsBase64(bytes));
+        request.bucket(name)
+                .key(keyOf(file))
+                .contentMD5(Md5Utils.md5AsBase64(bytes))
+                .overrideConfiguration(S3Settings.deadlineFor(bytes.length));
         return call(file, s3 -> s3.putObject(request.build(), body(bytes))).eTag();
     }
 }

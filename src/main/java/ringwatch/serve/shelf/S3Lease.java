@@ -53,6 +53,7 @@ final class S3Lease implements Closeable {
         } catch (FileAlreadyExistsException _) {
             throw lease.taken();
         }
+        bucket.requireConditionalWrites(Shelf.LOCK);
         Thread.ofPlatform().name("lease").daemon().start(() -> lease.keep(onLost));
         return lease;
     }

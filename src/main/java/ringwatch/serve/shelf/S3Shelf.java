@@ -10,8 +10,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects under one prefix of a bucket. The store must honour {@code If-None-Match} and {@code If-Match} on writes. */
 public final class S3Shelf implements Shelf {
-    /** For a command that would have to begin again: it sits out an outage of about a minute. */
-    public static final int PATIENT = 14;
+    /** For a command that would have to begin again: it sits out an outage of a minute at the least. */
+    public static final int PATIENT = 19;
 
     /** For one that reports a failure and tries again by itself. */
     public static final int BRIEF = 3;

@@ -57,6 +57,7 @@ final class S3Upload extends OutputStream {
                     s3 -> s3.completeMultipartUpload(done -> done.bucket(bucket.name())
                             .key(bucket.keyOf(file))
                             .uploadId(id)
+                            .overrideConfiguration(S3Settings.deadlineFor(FIRST_PART_BYTES))
                             .multipartUpload(all -> all.parts(parts))));
         } catch (IOException e) {
             // If the first attempt's answer was lost, the second finds no such upload. Then the object is there.
@@ -101,6 +102,7 @@ final class S3Upload extends OutputStream {
                                 .key(bucket.keyOf(file))
                                 .uploadId(id)
                                 .partNumber(number)
+                                .overrideConfiguration(S3Settings.deadlineFor(bytes.length))
                                 .contentMD5(Md5Utils.md5AsBase64(bytes)),
                         Bucket.body(bytes)));
         parts.add(CompletedPart.builder().partNumber(number).eTag(sent.eTag()).build());

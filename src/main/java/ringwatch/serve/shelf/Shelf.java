@@ -91,4 +91,11 @@ public interface Shelf {
     void replace(String name, byte[] bytes) throws IOException;
 
     void delete(String name) throws IOException;
+
+    /** The store does not take the keys. No retry helps, but a new start reads them again. */
+    final class KeysRefused extends IOException {
+        KeysRefused(String message, Throwable cause) {
+            super(message, cause);
+        }
+    }
 }

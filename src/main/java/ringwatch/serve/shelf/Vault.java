@@ -30,8 +30,9 @@ import ringwatch.base.wire.Sealed;
  *
  * @param keys all that it can read with
  * @param key the one that it writes with, and reads streams with. Null for plain files, as the releases before 0.4.0 have them
+ * @param takesReplaced whether it reads with a key that has been replaced, and so may have leaked
  */
-public record Vault(BackupKeys keys, BackupKeys.@Nullable Key key) {
+public record Vault(BackupKeys keys, BackupKeys.@Nullable Key key, boolean takesReplaced) {
     public static final Vault NO_KEY = new Vault(new BackupKeys(Path.of(""), List.of()), null);
 
     private static final int KEY_BYTES = 32;
@@ -49,9 +50,17 @@ public record Vault(BackupKeys keys, BackupKeys.@Nullable Key key) {
         }
     }
 
+    public Vault(BackupKeys keys, BackupKeys.@Nullable Key key) {
+        this(keys, key, true);
+    }
+
     /** For a restore. */
     public static Vault of(@Nullable Path keyFile) throws IOException {
         return keyFile == null ? NO_KEY : new Vault(BackupKeys.read(keyFile), null);
+    }
+
+    public Vault withoutReplacedKeys() {
+        return keys.keys().isEmpty() ? this : new Vault(keys, key, false);
     }
 
     public static boolean isLocked(byte[] stored) {
@@ -65,7 +74,7 @@ public record Vault(BackupKeys keys, BackupKeys.@Nullable Key key) {
     /** With the key that these bytes are locked under, or with none if they are plain or damaged. Throws if it lacks that key. */
     public Vault thatOf(byte[] stored, String what) throws IOException {
         var locked = parse(stored);
-        return locked.isEmpty() ? new Vault(keys, null) : under(locked.get().keyId, what);
+        return locked.isEmpty() ? new Vault(keys, null, takesReplaced) : under(locked.get().keyId, what);
     }
 
     public byte[] lock(byte[] plain, String purpose) throws IOException {
@@ -115,8 +124,12 @@ public record Vault(BackupKeys keys, BackupKeys.@Nullable Key key) {
 
     private Vault under(String keyId, String what) throws IOException {
         var found = keys.find(keyId);
-        if (found.isPresent()) {
-            return new Vault(keys, found.get());
+        if (found.isPresent() && !takesReplaced && keys.isReplaced(found.get())) {
+            throw new MissingKey(
+                    what + " is encrypted under the key " + keyId
+                            + ", which has been replaced. Whoever has that key could have forged it. If you trust it, add --trust-older");
+        } else if (found.isPresent()) {
+            return new Vault(keys, found.get(), takesReplaced);
         }
         throw new MissingKey(what + " is encrypted under the key " + keyId
                 + (equals(NO_KEY)

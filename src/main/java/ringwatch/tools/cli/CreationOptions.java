@@ -135,7 +135,7 @@ final class CreationOptions {
     String originArguments() {
         return Objects.requireNonNull(restore).where()
                 + (archive == null ? "" : " --archive " + archive.where())
-                + (key.file == null ? "" : " --key " + key.file);
+                + key.words();
     }
 
     Blueprint blueprint(List<String> hosts, boolean tls, int logOnly) throws IOException {

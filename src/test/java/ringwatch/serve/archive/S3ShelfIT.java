@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.cluster.ledger.Envelope;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -30,6 +31,7 @@ import ringwatch.serve.shelf.BreakingRelay;
 import ringwatch.serve.shelf.LocalS3;
 import ringwatch.serve.shelf.S3Settings;
 import ringwatch.serve.shelf.S3Shelf;
+import ringwatch.serve.shelf.Shelf;
 
 /** Against a real server, with no cluster. */
 class S3ShelfIT {
@@ -66,6 +68,29 @@ class S3ShelfIT {
             }
             assertThat(relay.longOnesToBreak).hasValue(0);
         }
+    }
+
+    /** It is larger than the sockets' buffers, so the write itself blocks. */
+    @Test
+    @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anUploadWhoseConnectionFallsSilentIsSentAgain() throws Exception {
+        try (var relay = new BreakingRelay(store.port())) {
+            relay.longOnesToSilence.set(1);
+
+            LocalS3.shelf("silent", relay.port(), S3Shelf.BRIEF).create("block", new byte[5 << 20]);
+
+            assertThat(relay.longOnesToSilence).hasValue(0);
+        }
+        assertThat(store.shelf("silent").read("block")).hasSize(5 << 20);
+    }
+
+    @Test
+    void keysThatTheStoreRefusesAreNoOutage() {
+        var environment = new HashMap<>(LocalS3.environment(store.port()));
+        environment.put("AWS_ACCESS_KEY_ID", "withdrawn");
+        var shelf = new S3Shelf("s3://" + LocalS3.BUCKET + "/keys", new S3Settings(environment), S3Shelf.BRIEF);
+
+        assertThatThrownBy(() -> shelf.create("block", new byte[1])).isInstanceOf(Shelf.KeysRefused.class);
     }
 
     @Test

@@ -10,10 +10,13 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import ringwatch.base.config.BackupKeys;
 import ringwatch.base.config.Blueprint;
 import ringwatch.base.config.ClusterFolder;
 import ringwatch.base.config.Tokens;
 import ringwatch.client.ClientSettings;
+import ringwatch.serve.shelf.FolderShelf;
+import ringwatch.serve.shelf.Vault;
 import ringwatch.tools.cli.KeptKeys;
 import ringwatch.tools.cli.LocalCluster;
 import ringwatch.tools.cli.SteadyLoad;
@@ -62,6 +65,7 @@ class BackupIT {
                 decidedBefore = old.feed("decisions").size();
                 old.run("backup", backup).succeeded();
             }
+            var _ = Backup.take(old.client(), new FolderShelf(backup.resolveSibling("plain")), _ -> Vault.NO_KEY);
             submit(old, "beyond", "OX", "OY");
             assertThat(old.run("backup", backup).err()).contains("not an empty folder");
             assertThat(old.client().get("/v1/backup/nonsense").join().status()).isEqualTo(400);
@@ -179,6 +183,16 @@ class BackupIT {
                             .err())
                     .contains("which is not in");
             Files.copy(KeptKeys.of(backup), KeptKeys.of(copy));
+            var first = BackupKeys.read(KeptKeys.of(backup)).keys().getFirst();
+            var later = new BackupKeys.Key(first.cluster(), "later");
+            var replaced = Files.writeString(
+                    scratch.resolve("replaced.key"),
+                    Files.readString(KeptKeys.of(backup)) + later.id() + " " + later.cluster() + " " + later.secret());
+            assertThat(cluster.run("up", "--restore", copy, "--key", replaced).err())
+                    .contains("which has been replaced", "--trust-older");
+            assertThat(cluster.run("up", "--restore", backup.resolveSibling("plain"), "--key", KeptKeys.of(backup))
+                            .err())
+                    .contains("is not encrypted", "--trust-older");
             assertThat(cluster.run("up", "--restore", copy, "--currency", "EUR").err())
                     .contains("--currency CHF");
             flipABit(copy.resolve("shard-7.enc"));

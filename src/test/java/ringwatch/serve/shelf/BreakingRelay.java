@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Passes connections on to a port of loopback, and breaks them when it is told to. */
@@ -16,10 +17,14 @@ public final class BreakingRelay implements AutoCloseable {
     /** So many of the next messages break off, each way, once they have passed a mebibyte. */
     public final AtomicInteger longOnesToBreak = new AtomicInteger();
 
+    /** So many of the next long messages are no longer read, though their connections stay open. */
+    public final AtomicInteger longOnesToSilence = new AtomicInteger();
+
     /** Meanwhile nothing passes. */
     public volatile boolean isDown;
 
     private final ServerSocket listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
     public BreakingRelay(int serverPort) throws IOException {
         Thread.startVirtualThread(() -> {
@@ -42,6 +47,7 @@ public final class BreakingRelay implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        closed.complete(true);
         listener.close();
     }
 
@@ -54,6 +60,9 @@ public final class BreakingRelay implements AutoCloseable {
             for (int count; (count = from.getInputStream().read(bytes)) > 0; passed += count) {
                 if (isDown || (isAnswer && takeOne(answersToLose)) || (passed > 1 << 20 && takeOne(longOnesToBreak))) {
                     return;
+                }
+                if (passed > 1 << 16 && takeOne(longOnesToSilence)) {
+                    closed.join();
                 }
                 to.getOutputStream().write(bytes, 0, count);
             }

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import ringwatch.base.config.ClusterFolder;
 
-/** Does as an operator: keeps a copy of the key for each backup in a folder, and gives it to a restore of that backup. */
+/** Does as an operator: keeps a copy of the key for each backup in a folder, and gives it to a restore of that backup, which it trusts. */
 public final class KeptKeys {
     private KeptKeys() {}
 
@@ -26,7 +26,7 @@ public final class KeptKeys {
                     .map(KeptKeys::of)
                     .filter(Files::exists)
                     .findFirst()
-                    .ifPresent(key -> words.addAll(List.of("--key", key.toString())));
+                    .ifPresent(key -> words.addAll(List.of("--key", key.toString(), "--trust-older")));
         }
     }
 }
