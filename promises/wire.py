@@ -83,7 +83,7 @@ class Wire:
         if after is not None:
             head += f"Ringwatch-Position: {after}\r\n"
         if body:
-            form = "x-ndjson" if body.endswith("\n") else "json"
+            form = "xml" if body.startswith("<") else "x-ndjson" if body.endswith("\n") else "json"
             head += f"Content-Type: application/{form}\r\nContent-Length: {len(body.encode())}\r\n"
         return f"{head}\r\n{body}".encode()
 

@@ -1,0 +1,38 @@
+"""The second rule: under second approvals, one name loosens nothing but what the manual leaves to one."""
+
+from collections.abc import Iterator
+
+from .steps import ADMINS, BANKS, ROOT
+from .story import Story, Turn, needs_second_name
+
+
+def judge(story: Story, turn: Turn) -> Iterator[str]:
+    step = turn.step
+    if step.verb == "ghost" and turn.answer.taken:
+        yield f"a {step.how['via']} is taken for a bank whose token was {step.how['token']}"
+    if turn.rules["second_approval_from"] is None:
+        return
+    for what, needs_an_admin in _loosened(story, turn):
+        if not turn.request or step.verb != "approve" or turn.request.askers == {step.who}:
+            yield f"one name {what}, by {step.way}"
+        elif needs_an_admin and step.who not in (*ADMINS, ROOT):
+            yield f"an analyst's approval {what}"
+
+
+def _loosened(story: Story, turn: Turn) -> Iterator[tuple[str, bool]]:
+    """What has happened that needs a second name, and whether that must be an admin's."""
+    before = turn.before.facts()
+    for (name, what), value in turn.changes().items():
+        if (what, value) == ("resolution", "release") and not turn.by_itself(name):
+            if needs_second_name(turn.rules, story.payments[name]):
+                yield "releases a large transfer", False
+        elif (what, value) in (("mule", None), ("exempt", True), ("trusted", True)):
+            yield f"{'sets' if value else 'removes'} the flag {what}", what == "trusted"
+        elif what in ("bank", "customer", "country") and (name, what) in before:
+            yield f"drops or changes an account's {what}", True
+        elif what == "outcomes" and turn.deed.who not in (*BANKS, ROOT) and not turn.by_itself(name):
+            was, now = (view.transfers[name]["money"] for view in (turn.before, turn.after))
+            if now == "undone" != was:
+                yield "undoes a transfer", True
+            elif now == "paid" != was and needs_second_name(turn.rules, story.payments[name]):
+                yield "pays a large transfer", True
