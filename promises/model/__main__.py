@@ -77,6 +77,8 @@ class Run:
         striking = asyncio.create_task(faults.strike(self.options.seed)) if self.options.faults else None
         for saved in map(load, self.options.tell):
             (again,) = await tell_again([saved], tell)
+            if again and self.options.shrink.search(again.kind):
+                (again,) = await shrink([again], tell)
             self.failures.update([saved.kind] if again else [])
             print(again or f"ok, no longer: {saved.kind}")
         for seed in itertools.takewhile(lambda _: not self._is_over(), seeds):
