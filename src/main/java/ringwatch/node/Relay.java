@@ -132,6 +132,7 @@ final class Relay implements Follower.Listener {
         begun = true;
         var state = ledger.state();
         parts.casework.waits().beginAfter(ledger.lastPosition());
+        parts.casework.caseIndexes().beginAfter(ledger.lastPosition());
         lateReleases.beginAfter(ledger.lastPosition());
         pipeline.tellChecks(state.announcedThrough(), List.of());
         var unannounced = SavedEvents.unannouncedIn(state);

@@ -11,7 +11,7 @@ const RESOLUTIONS_PER_CALL = 2000;
 
 /**
  * Why a release of all passes a transfer over, by the field that counts such.
- * @type {Record<Ground | "in_other_cases" | "awaiting_approval", string>}
+ * @type {Record<Ground | "in_other_cases" | "changed_since" | "awaiting_approval", string>}
  */
 const SPARED = {
   confirmed_fraud: "as confirmed fraud",
@@ -22,6 +22,7 @@ const SPARED = {
   undone: "as their rejection or return waits for approval",
   declined: "as their release has been declined",
   in_other_cases: "in other cases",
+  changed_since: "as something has happened to them since",
   awaiting_approval: "for a second approval",
 };
 

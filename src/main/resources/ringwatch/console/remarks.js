@@ -22,6 +22,7 @@ export const DONE = {
   unexempt: "ended the exemption",
   trust: "trusted it",
   distrust: "ended the trust",
+  unlisted: "said more in this large case than is listed here. The pages of its alerts have the rest",
   ask_release: "asked to release the transfer",
   ask_unflag_mule: "asked to remove the mule flag",
   ask_exempt: "asked to exempt it",
@@ -61,7 +62,10 @@ export function saidIn(...files) {
     ...(file.case_actions ?? []),
     ...file.actions,
   ]);
-  const distinct = new Map([...asked, ...done].map((entry) => [`${entry.position} ${entry.action}`, entry]));
+  const unlisted = files
+    .filter((file) => file.related_complete === false)
+    .map(() => ({ position: 0, by: "People", action: "unlisted", why: "", counts: true }));
+  const distinct = new Map([...asked, ...done, ...unlisted].map((entry) => [`${entry.position} ${entry.action}`, entry]));
   return [...distinct.values()].sort((one, other) => other.position - one.position);
 }
 

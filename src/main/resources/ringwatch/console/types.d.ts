@@ -92,6 +92,7 @@ interface Said {
   actions: Action[];
   case_actions?: Action[];
   related_actions?: Action[];
+  related_complete?: boolean;
   requests?: Approval[];
   related_requests?: Approval[];
 }

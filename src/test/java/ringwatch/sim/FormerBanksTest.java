@@ -9,6 +9,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.serve.casework.FormerBanks;
 import ringwatch.serve.casework.History;
 
@@ -31,8 +32,8 @@ class FormerBanksTest {
         assertThat(banksAfter(notes.toArray(Event[]::new))).containsExactly("bank0", "bank1");
         assertThat(banksAfter(FormerBanks.note("north", "admin", 1))).containsExactly("bank0", "bank1", "north");
 
-        List<History> read = cluster.ask(
-                service -> service.casework().histories(Action.Target.ACCOUNT, List.of(Name.of("former banks"))));
+        List<History> read = cluster.ask(service -> service.casework()
+                .histories(List.of(new Precondition.Thing.Actions(Action.Target.ACCOUNT, Name.of("former banks")))));
         assertThat(read.getFirst().entries()).hasSize(3);
     }
 

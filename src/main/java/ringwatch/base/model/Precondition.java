@@ -1,5 +1,6 @@
 package ringwatch.base.model;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -64,6 +65,20 @@ public record Precondition(long readAt, List<Thing> reads) {
          */
         @Since(5)
         record Holders(Name identifier, boolean becomeMany) implements Thing {}
+
+        /**
+         * All that is said of many transfers and accounts at once: any action on one but its resolution changes it.
+         *
+         * @param buckets a bit for each group of names. So it is as small for a million of them as for one
+         */
+        @Since(7)
+        record Remarks(long buckets) implements Thing {
+            private static final int BUCKETS = 61;
+
+            public static Remarks on(Name subject) {
+                return new Remarks(1L << Math.floorMod(Arrays.hashCode(subject.packed()), BUCKETS));
+            }
+        }
     }
 
     public static Precondition at(long readAt, Thing... reads) {

@@ -36,7 +36,9 @@ enum LogRule {
     /** Requests that wait or have ended are bounded in bytes, as well as by their count. */
     BOUNDS_REQUESTS_IN_BYTES(7),
     /** A file's dialect is charged once for all that share it, and the oldest files make room for new ones. */
-    FORGETS_OLDEST_FILES(7);
+    FORGETS_OLDEST_FILES(7),
+    /** What is said of a transfer or an account counts as a change of all cases that have it, and a report as one of its payee. */
+    REMARKS_ARE_WRITTEN(7);
 
     private final int since;
 

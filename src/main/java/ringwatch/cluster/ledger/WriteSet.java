@@ -53,7 +53,8 @@ final class WriteSet {
         OUTCOMES,
         PROVIDER,
         HOLDERS,
-        ANY_TEXT_RULE
+        ANY_TEXT_RULE,
+        REMARKS
     }
 
     /** Of accounts, identifiers and outcomes, which come by the million. */
@@ -91,6 +92,9 @@ final class WriteSet {
             for (var event : plain) {
                 if (event instanceof Event.Acted(var action)) {
                     thingsOf(action).forEach(writes::put);
+                    if (LogRule.REMARKS_ARE_WRITTEN.holdsIn(format)) {
+                        remarksOf(action).forEach(writes::put);
+                    }
                     resolves |= action.verb().resolvesTransfer();
                 } else if (event instanceof Event.Requested(var request)
                         && LogRule.REQUESTS_WRITE_THEIR_SUBJECT.holdsIn(format)) {
@@ -293,6 +297,21 @@ final class WriteSet {
         return things;
     }
 
+    /** A report is said of its payee too. */
+    private static List<Thing> remarksOf(Action action) {
+        if (action.target() == Action.Target.CASE || action.verb().resolvesTransfer()) {
+            return List.of();
+        }
+        var own = Thing.Remarks.on(action.subject());
+        var report = action.report();
+        return report == null
+                ? List.of(own)
+                : List.of(
+                        own,
+                        Thing.Remarks.on(report.payee()),
+                        new Thing.Actions(Action.Target.ACCOUNT, report.payee()));
+    }
+
     private void put(Thing thing) {
         switch (thing) {
             case Thing.Flags(var account) -> FLAGS.forEach(flag -> put(flag(account, flag), TOUCHED));
@@ -301,6 +320,11 @@ final class WriteSet {
             case Thing.Actions(var target, var subject) ->
                 touch(others, thing(Kind.ACTIONS, subject).putInt(target.ordinal()));
             case Thing.Holders holders -> touch(rows, thing(Kind.HOLDERS, holders.identifier()));
+            case Thing.Remarks(long buckets) -> {
+                for (long left = buckets; left != 0; left &= left - 1) {
+                    touch(others, thing(Kind.REMARKS).putInt(Long.numberOfTrailingZeros(left)));
+                }
+            }
             case Thing.AnyCase _ -> touch(others, thing(Kind.ANY_CASE));
             case Thing.AnyConfirmation _ -> touch(others, thing(Kind.ANY_CONFIRMATION));
             case Thing.AllRules _ -> {

@@ -44,7 +44,11 @@ public final class OpenedCases {
     private OpenedCases() {}
 
     public static String idOf(Alert weak) {
-        return PREFIX + weak.number();
+        return idOf(weak.number());
+    }
+
+    public static String idOf(long alert) {
+        return PREFIX + alert;
     }
 
     public static boolean isId(String caseId) {

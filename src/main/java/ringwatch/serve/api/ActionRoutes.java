@@ -1,6 +1,8 @@
 package ringwatch.serve.api;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -27,6 +29,9 @@ import ringwatch.serve.casework.Viewpoint;
 final class ActionRoutes {
     private static final int MAX_TRIES = 10;
 
+    /** The resolutions that are saved in one batch with a closing. A try that fails takes a quarter, as they may be expiring. */
+    private static final int MAX_WITH_CLOSING = 256;
+
     private final Service service;
     private final FormerNames names;
     private final Actions actions;
@@ -49,13 +54,10 @@ final class ActionRoutes {
 
     private CompletionStage<Reply> onCase(Call call, JsonRow row, Seen seen) {
         var action = actions.parse(call, row, seen, Action.Target.CASE, Name.of(call.parameter("id")));
-        var sequel = Sequel.of(row, action.verb());
-        return untilSaved(() -> tryOnCase(call, action, seen, sequel), MAX_TRIES)
-                .thenApply(effect -> effect.entries().getFirst())
-                .thenCompose(entry -> action.verb().closesCase()
-                        ? afterClosing(call, row, entry, seen, sequel)
-                        : Reply.ok(view(call, entry, seen)).now());
+        return tryOnCase(call, new CaseWish(row, action, seen, Sequel.of(row, action.verb())), 0);
     }
+
+    private record CaseWish(JsonRow row, Action action, Seen seen, Sequel sequel) {}
 
     /** What a closing does besides. Each step knows a resend, so the same call again completes one that was cut short. */
     private record Sequel(boolean resolves, @Nullable Name mule) {
@@ -73,43 +75,61 @@ final class ActionRoutes {
         }
     }
 
-    private CompletionStage<Actions.Effect> tryOnCase(Call call, Action wish, Seen seen, Sequel sequel) {
-        var id = wish.subject().toString();
-        long changesSeen = seen.changesThrough(call);
-        return call.read(service.casework().caseStanding(id), () -> CaseRoutes.missing("case", id), found -> found)
+    private CompletionStage<Reply> tryOnCase(Call call, CaseWish wish, int failures) {
+        if (failures == MAX_TRIES) {
+            throw OutcomeViews.failure(new Receipt.Outdated());
+        }
+        var id = wish.action.subject().toString();
+        var mule = Optional.ofNullable(wish.sequel.mule);
+        return call.read(
+                        service.casework().caseStanding(id, mule), () -> CaseRoutes.missing("case", id), found -> found)
                 .thenCompose(standing -> {
-                    var action = wish.withAlertsThrough(alertsThrough(wish, changesSeen, standing));
-                    var history = standing.state().history();
-                    if (sequel.mule != null && !standing.names(sequel.mule)) {
-                        throw new BadInput("flag_mule", sequel.mule.toString(), "an account of the case's alerts");
-                    } else if (action.verb() == Action.Verb.NOTE
-                            || history.originalOf(action).isPresent()) {
-                        return actions.act(call, new Actions.Attempt(action, Precondition.NONE), history);
+                    if (mule.isPresent() && !standing.namesAccount()) {
+                        throw new BadInput("flag_mule", mule.get().toString(), "an account of the case's alerts");
                     }
-                    // Who works on a case lets no money go, so a row of a queue shows enough for that.
-                    boolean isVerdict = action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
-                    Actions.refuseIfMissed(
-                            seen.showingAll().of(call),
-                            isVerdict ? standing.bearings() : standing.state().bearings(),
-                            action.verb());
-                    Actions.refuse(history.unseenChange(action, changesSeen));
-                    standing.reportLeftOpenBy(action).ifPresent(report -> {
-                        throw Actions.refusal("the transfer " + report.transfer() + " has been reported since");
-                    });
-                    if (changesSeen == Seen.UNSTATED) {
-                        refuseIfUndoing(action, history);
-                    }
-                    var attempt = new Actions.Attempt(
-                            action, isVerdict ? standing.precondition() : standing.ownPrecondition());
-                    return actions.refuseIfColleagueResolved(
-                                    call, id, action.verb().closesCase() ? seen.position() : Seen.UNSTATED)
-                            .thenCompose(_ -> actions.act(call, attempt, history));
+                    var action = wish.action.withAlertsThrough(
+                            alertsThrough(wish.action, wish.seen.changesThrough(call), standing));
+                    var attempt = weighOnCase(call, action, wish.seen, standing);
+                    return action.verb().closesCase()
+                            ? close(call, wish, attempt, standing, failures)
+                            : actions.act(call, attempt, standing.state().history())
+                                    .thenCompose(effect -> effect.isEmpty()
+                                            ? tryOnCase(call, wish, failures + 1)
+                                            : Reply.ok(view(
+                                                            call,
+                                                            effect.entries().getFirst(),
+                                                            wish.seen))
+                                                    .now());
                 });
+    }
+
+    private static Actions.Attempt weighOnCase(Call call, Action action, Seen seen, CaseStanding standing) {
+        var history = standing.state().history();
+        if (action.verb() == Action.Verb.NOTE || history.originalOf(action).isPresent()) {
+            return new Actions.Attempt(action, Precondition.NONE);
+        }
+        // Who works on a case lets no money go, so a row of a queue shows enough for that.
+        boolean isVerdict = action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
+        Actions.refuseIfMissed(
+                seen.showingAll().of(call),
+                isVerdict ? standing.bearings(action.verb()) : standing.state().bearings(),
+                action.verb());
+        Actions.refuse(history.unseenChange(action, seen.changesThrough(call)));
+        standing.reportLeftOpenBy(action).ifPresent(transfer -> {
+            throw Actions.refusal("the transfer " + transfer + " has been reported since");
+        });
+        Actions.refuse(history.clashOf(action));
+        if (seen.changesThrough(call) == Seen.UNSTATED) {
+            history.undoneIfLate(action).ifPresent(undone -> {
+                throw Actions.refusal("it could be a late one, and " + undone.asCause() + Viewpoint.ADVICE);
+            });
+        }
+        return new Actions.Attempt(action, standing.precondition(action.verb()));
     }
 
     /** A closing that names no last alert means all so far, but its resend means what the first copy meant. So does one that was cut short. */
     private static long alertsThrough(Action action, long changesSeen, CaseStanding standing) {
-        long most = standing.lastToClose(action.verb());
+        long most = standing.read().alerts();
         var state = standing.state();
         var first = state.history().closingResentBy(action, changesSeen != Seen.UNSTATED, state.openAlerts() > 0);
         return first.filter(closing -> action.alertsThrough() > most
@@ -121,39 +141,66 @@ final class ActionRoutes {
                 .orElse(Math.min(action.alertsThrough(), most));
     }
 
-    /** Its author must learn of alerts that keep the case open. Their transfers are not resolved with it. */
-    private CompletionStage<Reply> afterClosing(Call call, JsonRow row, History.Entry entry, Seen seen, Sequel sequel) {
-        var closing = entry.action();
-        var verb = closing.verb() == Action.Verb.CONFIRM ? Action.Verb.REJECT : Action.Verb.RELEASE;
-        var closed = seen.upTo(closing.alertsThrough());
-        var flagged = sequel.mule == null
-                ? CompletableFuture.completedFuture(Actions.Effect.NONE)
-                : flag(call, sequel.mule, closing.why(), seen);
-        return flagged.thenCompose(_ -> call.read(
-                        service.casework().caseFile(closing.subject().toString(), 0, 1),
-                        Problem::unknown,
-                        file -> file.state().openAlerts()))
-                .thenCompose(open -> {
-                    Json.Members answer = json -> {
-                        view(call, entry, closed).write(json);
-                        json.writeNumberProperty("open_alert_count", open);
-                    };
-                    return sequel.resolves
-                            ? resolutions.resolveCase(call, row, verb, closing.why(), closed, answer)
-                            : Reply.ok(answer).now();
-                })
-                .exceptionallyCompose(failure -> CompletableFuture.failedStage(
-                        failure.getCause() instanceof Problem problem
-                                ? problem.afterSaving("The case itself is closed")
-                                : failure));
+    /** The closing, the flag and the resolutions are all weighed before any is saved. Later alerts' transfers are not resolved with it. */
+    private CompletionStage<Reply> close(
+            Call call, CaseWish wish, Actions.Attempt closing, CaseStanding standing, int failures) {
+        var action = closing.action();
+        var original = standing.state().history().originalOf(action);
+        var verb = action.verb() == Action.Verb.CONFIRM ? Action.Verb.REJECT : Action.Verb.RELEASE;
+        var seen = wish.seen.upTo(action.alertsThrough());
+        var steps = new ArrayList<>(original.isPresent() ? List.of() : List.of(closing));
+        var weighed = weighMule(call, wish).thenCompose(flag -> {
+            flag.ifPresent(steps::add);
+            return wish.sequel.resolves
+                    ? CaseResolution.of(service, call, wish.row, verb, action.why(), seen, standing)
+                    : CompletableFuture.completedFuture(CaseResolution.NONE);
+        });
+        var reply = weighed.thenCompose(page -> page.weigh().thenCompose(all -> {
+            int together = Math.min(all.size(), MAX_WITH_CLOSING >> 2 * failures);
+            steps.addAll(all.subList(0, together));
+            return actions.save(call, steps).thenCompose(effect -> {
+                if (effect.isEmpty() && !steps.isEmpty()) {
+                    return tryOnCase(call, wish, failures + 1);
+                }
+                var entry = original.orElseGet(() -> effect.entries().getFirst());
+                var rest = closedAs(call, entry, seen)
+                        .thenCompose(answer -> page.finish(effect, together == all.size(), answer));
+                return original.isPresent() ? rest : afterClosing(rest);
+            });
+        }));
+        return original.isPresent() ? afterClosing(reply) : reply;
     }
 
-    private CompletionStage<Actions.Effect> flag(Call call, Name mule, String why, Seen seen) {
-        var action = actions.of(call, seen, Action.Target.ACCOUNT, mule, Action.Verb.FLAG_MULE, why);
-        return untilSaved(
-                () -> call.read(service.casework().accountStanding(mule), found -> found)
-                        .thenCompose(standing -> tryOnAccount(call, action, seen, standing)),
-                MAX_TRIES);
+    /** Its author must learn of alerts that keep the case open. */
+    private CompletionStage<Json.Members> closedAs(Call call, History.Entry closing, Seen seen) {
+        return call.read(
+                service.casework().caseFile(closing.action().subject().toString(), 0, 1),
+                Problem::unknown,
+                file -> json -> {
+                    view(call, closing, seen).write(json);
+                    json.writeNumberProperty("open_alert_count", file.state().openAlerts());
+                });
+    }
+
+    private static CompletionStage<Reply> afterClosing(CompletionStage<Reply> rest) {
+        return rest.exceptionallyCompose(failure -> CompletableFuture.failedStage(
+                failure.getCause() instanceof Problem problem
+                        ? problem.afterSaving("The case itself is closed")
+                        : failure));
+    }
+
+    /** Nothing if no flag is wanted, or an earlier copy of the call has set it. */
+    private CompletionStage<Optional<Actions.Attempt>> weighMule(Call call, CaseWish wish) {
+        var mule = wish.sequel.mule;
+        if (mule == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        var action = actions.of(call, wish.seen, Action.Target.ACCOUNT, mule, Action.Verb.FLAG_MULE, wish.action.why());
+        return call.read(service.casework().accountStanding(mule), found -> found)
+                .thenCompose(standing ->
+                        originalOfFlag(call, action, wish.seen, standing).isPresent()
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : weighFlag(call, action, wish.seen, standing).thenApply(Optional::of));
     }
 
     private CompletionStage<Reply> onAccount(Call call, JsonRow row, Seen seen) {
@@ -175,29 +222,38 @@ final class ActionRoutes {
     private CompletionStage<Actions.Effect> tryOnAccount(
             Call call, Action action, Seen seen, AccountStanding standing) {
         var history = standing.history();
-        var flag = action.flag().orElse(null);
-        if (flag == null) {
+        if (action.flag().isEmpty()) {
             return actions.act(call, new Actions.Attempt(action, Precondition.NONE), history);
         }
-        if (flag.flag() == Flag.TRUSTED) {
-            Problem.requireFormat6(service.format(), "trusted");
-        }
-        long changesSeen = seen.changesThrough(call);
-        if (standing.bareFlagAt() > changesSeen) {
+        return originalOfFlag(call, action, seen, standing)
+                .<CompletionStage<Actions.Effect>>map(
+                        first -> CompletableFuture.completedFuture(Actions.Effect.of(first)))
+                .orElseGet(() -> weighFlag(call, action, seen, standing)
+                        .thenCompose(attempt -> actions.act(call, attempt, history)));
+    }
+
+    private static Optional<History.Entry> originalOfFlag(
+            Call call, Action action, Seen seen, AccountStanding standing) {
+        if (standing.bareFlagAt() > seen.changesThrough(call)) {
             throw Actions.refusal("a flag of this account has been set or cleared since, as reference data");
         }
-        var unseen = history.unseenChange(action, changesSeen);
-        if (unseen.filter(entry -> action.repeats(entry.action())).isPresent()) {
-            return CompletableFuture.completedFuture(Actions.Effect.of(unseen.get()));
-        }
+        return standing.history()
+                .unseenChange(action, seen.changesThrough(call))
+                .filter(entry -> action.repeats(entry.action()));
+    }
+
+    private CompletionStage<Actions.Attempt> weighFlag(Call call, Action action, Seen seen, AccountStanding standing) {
+        var flag = action.flag().orElseThrow();
+        long changesSeen = seen.changesThrough(call);
         Actions.refuseIfMissed(seen.of(call), standing.bearings(), action.verb());
-        Actions.refuse(unseen);
+        Actions.refuse(standing.history().unseenChange(action, changesSeen));
         // The standing does not date this flag.
         boolean mayUndo = changesSeen == Seen.UNSTATED || flag.flag() == Flag.TRUSTED;
         return (mayUndo
                         ? refuseIfUndoing(call, flag, changesSeen == Seen.UNSTATED ? 0 : changesSeen)
                         : CompletableFuture.completedFuture(true))
-                .thenCompose(_ -> actions.act(call, new Actions.Attempt(action, standing.precondition()), history));
+                .thenApply(_ -> new Actions.Attempt(
+                        action, action.verb().loosens() ? standing.precondition() : standing.ownPrecondition()));
     }
 
     /** With no view, an action that would undo a change cannot be told from one that was sent before that change. */
@@ -207,13 +263,6 @@ final class ActionRoutes {
                 throw Actions.refusal("it could undo a change of " + undone.thing() + Viewpoint.ADVICE);
             });
             return true;
-        });
-    }
-
-    private static void refuseIfUndoing(Action action, History history) {
-        Actions.refuse(history.clashOf(action));
-        history.undoneIfLate(action).ifPresent(undone -> {
-            throw Actions.refusal("it could be a late one, and " + undone.asCause() + Viewpoint.ADVICE);
         });
     }
 

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Action;
@@ -23,7 +22,6 @@ import ringwatch.serve.Service;
 import ringwatch.serve.casework.Bearing;
 import ringwatch.serve.casework.Halving;
 import ringwatch.serve.casework.History;
-import ringwatch.serve.casework.ResolutionRules;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.casework.Viewpoint;
@@ -38,7 +36,6 @@ final class Actions {
     static final int MAX_WHY_CHARS = 2000;
 
     private static final int MAX_NOTES = 200;
-    private static final int MAX_ACTIONS = 1000;
 
     /** An action, and what must be unchanged for it to be saved. */
     record Attempt(Action action, Precondition precondition) {
@@ -81,11 +78,8 @@ final class Actions {
             return CompletableFuture.completedFuture(Effect.of(original.get()));
         }
         refuse(before.clashOf(action));
-        // Notes run out first, so that they cannot keep a case from being closed. Nothing can keep a transfer from
-        // being rejected.
-        int most = action.verb() == Action.Verb.NOTE ? MAX_NOTES : MAX_ACTIONS;
-        if (before.entries().size() >= most && action.verb() != Action.Verb.REJECT) {
-            throw new Problem(409, "action: there are " + most + " actions on this already, which is the limit");
+        if (action.verb() == Action.Verb.NOTE && before.latestNotes() >= MAX_NOTES) {
+            throw new Problem(409, "action: there are " + MAX_NOTES + " notes on this already, which is the limit");
         }
         return save(call, List.of(attempt)).thenApply(effect -> {
             if (effect.entries.stream().anyMatch(entry -> !entry.counts())) {
@@ -95,7 +89,7 @@ final class Actions {
         });
     }
 
-    /** Saves actions on subjects of one kind. Only one by itself may set a flag. */
+    /** Saves all or none. */
     CompletionStage<Effect> save(Call call, List<Attempt> attempts) {
         if (attempts.isEmpty()) {
             return CompletableFuture.completedFuture(Effect.NONE);
@@ -119,20 +113,24 @@ final class Actions {
                 });
     }
 
+    /** A flag follows its action. */
     private CompletionStage<List<History.Entry>> readBack(Call call, List<Attempt> attempts, long first) {
-        var subjects =
-                attempts.stream().map(attempt -> attempt.action.subject()).toList();
-        return call.after(
-                service.casework().histories(attempts.getFirst().action.target(), subjects), read -> {
-                    if (!(read instanceof Read.Found<List<History>>(List<History> histories))) {
-                        throw Problem.unknown();
-                    }
-                    return IntStream.range(0, histories.size())
-                            .boxed()
-                            .flatMap(i ->
-                                    histories.get(i).entries().stream().filter(entry -> entry.position() == first + i))
-                            .toList();
-                });
+        var subjects = attempts.stream()
+                .map(attempt -> new Precondition.Thing.Actions(attempt.action.target(), attempt.action.subject()))
+                .toList();
+        long end = first
+                + attempts.stream()
+                        .mapToLong(it -> it.action.flag().isPresent() ? 2 : 1)
+                        .sum();
+        return call.after(service.casework().histories(subjects), read -> {
+            if (!(read instanceof Read.Found<List<History>>(List<History> histories))) {
+                throw Problem.unknown();
+            }
+            return histories.stream()
+                    .flatMap(history -> history.entries().stream())
+                    .filter(entry -> entry.position() >= first && entry.position() < end)
+                    .toList();
+        });
     }
 
     /** For one more try at a release or rejection. */
@@ -141,23 +139,6 @@ final class Actions {
             throw keepsChanging();
         }
         return call.read(service.casework().standings(ids), found -> found);
-    }
-
-    /** One of the case's transfers, after a position. */
-    CompletionStage<Boolean> refuseIfColleagueResolved(Call call, String caseId, long readAt) {
-        if (readAt == Long.MAX_VALUE) {
-            return CompletableFuture.completedFuture(true);
-        }
-        return call.read(
-                service.casework().resolvedByColleague(caseId, call.caller().name(), readAt), found -> {
-                    if (!found.items().isEmpty()) {
-                        throw refusal(
-                                ResolutionRules.resolvedSince(found.items().getFirst()));
-                    } else if (!found.complete()) {
-                        throw refusal("too much has happened since the case was read");
-                    }
-                    return true;
-                });
     }
 
     /** A rejection is final, so it does not pass on evidence that was withdrawn after its author had read it, or with no view after the transfer. Gives what keeps that so until it is saved. */

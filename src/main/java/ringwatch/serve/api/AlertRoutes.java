@@ -6,10 +6,13 @@ import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Reason;
 import ringwatch.pipeline.sink.OpenedCases;
 import ringwatch.serve.Service;
+import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Listing;
+import ringwatch.serve.casework.Standing;
 
 /** The alerts of one transfer or account, strong and weak, and opening a case from a weak one. */
 final class AlertRoutes {
@@ -58,7 +61,7 @@ final class AlertRoutes {
                         })));
     }
 
-    /** An alert that has a case already, whoever or whatever opened it, is answered with that. */
+    /** An alert may have a case already, whoever or whatever opened it. */
     private CompletionStage<Reply> openCase(Call call, JsonRow row, int triesLeft) {
         var kind = Choices.one("kind", row.get("kind"), Reason.ALERTED);
         var why = Actions.why(row, Action.Verb.OPEN_CASE, Actions.MAX_WHY_CHARS);
@@ -70,7 +73,7 @@ final class AlertRoutes {
                     var standing = found.stream().findFirst().orElseThrow(() -> CaseRoutes.missing("transfer", id));
                     var known = standing.file().caseOf(kind);
                     if (known.isPresent()) {
-                        return reply(known.get()).now();
+                        return joinCase(call, standing, known.get(), why);
                     }
                     var alert = standing.file().weakAlerts().stream()
                             .filter(weak -> weak.evidence().kind() == kind)
@@ -84,6 +87,31 @@ final class AlertRoutes {
                                     ? openCase(call, row, triesLeft - 1)
                                     : reply(OpenedCases.idOf(alert)).now());
                 });
+    }
+
+    /** Its author has not seen that case. If it is open, her reason goes on its record. A closed one is not what she asked for. */
+    private CompletionStage<Reply> joinCase(Call call, Standing standing, String id, String why) {
+        var by = call.caller().name();
+        boolean isResend = standing.file().history().entries().stream()
+                .map(History.Entry::action)
+                .anyMatch(first -> first.verb() == Action.Verb.OPEN_CASE
+                        && OpenedCases.idOf(first.alertsThrough()).equals(id)
+                        && first.by().equals(by)
+                        && first.why().equals(why));
+        var status = standing.cases().stream()
+                .map(Standing.InCase::status)
+                .filter(each -> each.id().equals(id))
+                .findFirst()
+                .orElseThrow();
+        if (isResend) {
+            return reply(id).now();
+        } else if (!status.isOpen()) {
+            throw Actions.refusal(
+                    "the alert has the case " + id + ", which has been closed. Reopen that if you disagree");
+        }
+        var note = new Action(Action.Target.CASE, Name.of(id), Action.Verb.NOTE, by, service.nowMicros(), why, 0, 0);
+        return actions.act(call, new Actions.Attempt(note, Precondition.NONE), status.history())
+                .thenApply(_ -> reply(id));
     }
 
     private static Reply reply(String caseId) {

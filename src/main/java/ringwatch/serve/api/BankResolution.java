@@ -8,6 +8,7 @@ import ringwatch.base.model.Precondition;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.ResolutionRules;
+import ringwatch.serve.casework.Standing;
 
 /** A bank's release or rejection of its own payment. It is saved as an analyst's is, but no answer has anything that the hub did or knows. */
 record BankResolution(Service service, Actions actions) implements Routes.Handler {
@@ -51,21 +52,35 @@ record BankResolution(Service service, Actions actions) implements Routes.Handle
             } else if (!file.isWaiting()) {
                 throw Actions.refusal(file.whyNotWaiting());
             }
-            var decision = Objects.requireNonNull(file.stored().row()).decision();
+            var row = Objects.requireNonNull(file.stored().row());
+            var decision = row.decision();
             if (!mayResolve.contains(decision)) {
                 throw forbidden("no " + decision.label());
             }
-            var action = ResolutionRules.forBank(rules, mayResolve, wish, standing)
-                    .orElseThrow(() -> Actions.refusal("only the hub can release this transfer now"));
-            var unchanged = Precondition.at(standing.read().position(), new Precondition.Thing.AllRules());
-            return actions.save(
-                            call,
-                            List.of(new Actions.Attempt(action, standing.precondition(action.verb())).and(unchanged)))
+            // Only a timeout's row does not say what its findings lead to.
+            long version = row.timedOut() && wish.verb() == Action.Verb.RELEASE ? row.rulesVersion() : rules.version();
+            return call.read(
+                            service.casework().oversight().rules(version, rules),
+                            BankResolution::leftToTheHub,
+                            ofRow -> ResolutionRules.forBank(rules, ofRow, mayResolve, wish, standing)
+                                    .orElseThrow(BankResolution::leftToTheHub))
+                    .thenCompose(action -> save(call, action, standing))
                     .thenCompose(effect -> effect.entries().stream().anyMatch(History.Entry::counts)
                             ? Reply.ok(CaseViews.deed(effect.entries().getFirst()))
                                     .now()
                             : tryOnce(call, wish, file.position(), triesLeft - 1));
         });
+    }
+
+    private CompletionStage<Actions.Effect> save(Call call, Action action, Standing standing) {
+        var sameRules = Precondition.at(standing.read().position(), new Precondition.Thing.AllRules());
+        return actions.save(
+                call,
+                List.of(new Actions.Attempt(action, standing.unattendedPrecondition(action.verb())).and(sameRules)));
+    }
+
+    private static Problem leftToTheHub() {
+        return Actions.refusal("only the hub can release this transfer now");
     }
 
     private static Problem forbidden(String what) {

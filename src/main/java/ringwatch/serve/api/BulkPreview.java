@@ -36,11 +36,14 @@ record BulkPreview(Service service, Currency currency) {
         private final Set<String> cases = new LinkedHashSet<>();
         private final List<Long> warnings = new ArrayList<>();
 
+        private boolean isWhole = true;
+
         void add(Standing standing, Json.Members item) {
             items.add(item);
             standing.warnings().forEach(warnings::add);
             said.addAll(standing.file().history().entries());
             said.addAll(standing.around().actions());
+            isWhole &= standing.around().isWhole();
             requests.addAll(standing.requests());
             requests.addAll(standing.around().requests());
             said.addAll(standing.caseActions());
@@ -53,6 +56,7 @@ record BulkPreview(Service service, Currency currency) {
             return json -> {
                 Json.objects(json, "items", items, each -> each);
                 Json.objects(json, "actions", List.copyOf(said), CaseViews::actionWithSubject);
+                json.writeBooleanProperty("related_complete", isWhole);
                 Json.objects(json, "requests", requests, changes::entry);
                 Json.strings(json, "flag_changes", List.copyOf(flagChanges), text -> text);
                 Json.strings(json, "other_cases", others, id -> id);
@@ -111,7 +115,7 @@ record BulkPreview(Service service, Currency currency) {
     private CompletionStage<Boolean> eachStanding(Call call, List<Name> ids, Consumer<Standing> take) {
         return ids.isEmpty()
                 ? CompletableFuture.completedFuture(true)
-                : call.read(service.casework().standings(ids), found -> {
+                : call.read(service.casework().standings(ids, List.of(call.parameter("id"))), found -> {
                             found.forEach(take);
                             return Standing.unread(ids, found);
                         })

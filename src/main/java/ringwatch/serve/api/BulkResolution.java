@@ -1,5 +1,6 @@
 package ringwatch.serve.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,14 +11,12 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Halving;
-import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Ruling;
 import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.TransferFile;
@@ -28,8 +27,6 @@ final class BulkResolution {
 
     static final int MAX_WHY_CHARS = 200;
 
-    private record CaseView(Name id, long readAt) {}
-
     private final Service service;
     private final Actions actions;
     private final Call call;
@@ -39,8 +36,8 @@ final class BulkResolution {
     private final BiFunction<Action, Standing, Ruling> rule;
     private final Map<String, Integer> spared = new TreeMap<>();
 
-    /** Null unless its author sent her view of a case. No colleague had resolved any of its transfers by this position. */
-    private @Nullable CaseView untouchedCase;
+    /** The one whose transfers they are, if any. */
+    private final List<String> cases;
 
     private int resolved;
     private int requested;
@@ -51,6 +48,7 @@ final class BulkResolution {
             Action.Verb verb,
             String why,
             Seen seen,
+            List<String> cases,
             BiFunction<Action, Standing, Ruling> rule) {
         this.service = service;
         this.actions = new Actions(service);
@@ -59,11 +57,7 @@ final class BulkResolution {
         this.why = why;
         this.seen = seen;
         this.rule = rule;
-    }
-
-    /** Ends the call if a colleague resolves one of the case's transfers after the position. */
-    void whileUntouched(String caseId, long readAt) {
-        untouchedCase = new CaseView(Name.of(caseId), readAt);
+        this.cases = cases;
     }
 
     int resolved() {
@@ -96,9 +90,8 @@ final class BulkResolution {
 
     /** If it is cut short after some were saved, the problem says so. */
     CompletionStage<Boolean> resolve(List<TransferFile> files) {
-        // By the time of the save, an id may belong to a later transfer.
-        var positions = files.stream().map(TransferFile::position).collect(Collectors.toSet());
-        var ids = files.stream().map(file -> file.transfer().id()).distinct().toList();
+        var positions = positionsOf(files);
+        var ids = idsOf(files);
         var halving = new Halving<Name>(batch -> tryOnce(batch, positions), _ -> {
             throw Actions.keepsChanging();
         });
@@ -113,32 +106,82 @@ final class BulkResolution {
                         : failure));
     }
 
+    /** Judges all as {@link #resolve} would, and saves nothing. It fails if that would be refused. */
+    CompletionStage<List<Actions.Attempt>> weigh(List<TransferFile> files) {
+        return weighAll(idsOf(files), positionsOf(files), new ArrayList<>());
+    }
+
+    /** Takes those of its attempts that somebody else has saved. */
+    void count(Actions.Effect effect) {
+        resolved += (int) effect.entries().stream()
+                .filter(entry -> entry.counts() && entry.action().verb() == verb)
+                .count();
+        requested += effect.requests().size();
+    }
+
+    /** For a call that goes on to judge them all again, and then finds its own requests waiting. */
+    void forgetSpared() {
+        spared.clear();
+        requested = 0;
+    }
+
+    private CompletionStage<List<Actions.Attempt>> weighAll(
+            List<Name> ids, Set<Long> positions, List<Actions.Attempt> into) {
+        if (ids.isEmpty()) {
+            return CompletableFuture.completedFuture(into);
+        }
+        int count = Math.min(ids.size(), MAX_PER_BATCH);
+        return judge(ids.subList(0, count), positions).thenCompose(judged -> {
+            into.addAll(judged.attempts);
+            return weighAll(
+                    Stream.concat(judged.unread.stream(), ids.stream().skip(count))
+                            .toList(),
+                    positions,
+                    into);
+        });
+    }
+
     /** Gives those that must be judged again. */
     private CompletionStage<List<Name>> tryOnce(List<Name> ids, Set<Long> positions) {
-        return call.read(service.casework().standings(ids), found -> found).thenCompose(standings -> {
-            var attempts = standings.stream()
-                    .filter(standing -> positions.contains(standing.file().position()))
-                    .flatMap(this::attempt)
-                    .toList();
-            var rejected = attempts.stream()
-                    .filter(_ -> verb == Action.Verb.REJECT)
-                    .map(attempt -> attempt.action().transferPosition())
-                    .collect(Collectors.toSet());
-            var toReject = standings.stream().map(Standing::file).filter(file -> rejected.contains(file.position()));
-            return actions.refuseIfWithdrawn(call, toReject.toList(), seen.position())
-                    .thenCompose(evidence -> save(restingOn(evidence, attempts), standings))
-                    .thenApply(effect -> {
-                        resolved += (int) effect.entries().stream()
-                                .filter(History.Entry::counts)
-                                .count();
-                        requested += effect.requests().size();
-                        var left = attempts.stream()
-                                .filter(_ -> effect.isEmpty())
-                                .map(attempt -> attempt.action().subject());
-                        return Stream.concat(left, Standing.unread(ids, standings).stream())
-                                .toList();
-                    });
-        });
+        return judge(ids, positions)
+                .thenCompose(judged -> actions.save(call, judged.attempts).thenApply(effect -> {
+                    count(effect);
+                    var left = judged.attempts.stream()
+                            .filter(_ -> effect.isEmpty())
+                            .map(attempt -> attempt.action().subject());
+                    return Stream.concat(left, judged.unread.stream()).toList();
+                }));
+    }
+
+    private record Judged(List<Actions.Attempt> attempts, List<Name> unread) {}
+
+    private CompletionStage<Judged> judge(List<Name> ids, Set<Long> positions) {
+        return call.read(service.casework().standings(ids, cases), found -> found)
+                .thenCompose(standings -> {
+                    var attempts = standings.stream()
+                            .filter(standing ->
+                                    positions.contains(standing.file().position()))
+                            .flatMap(this::attempt)
+                            .toList();
+                    var rejected = attempts.stream()
+                            .filter(_ -> verb == Action.Verb.REJECT)
+                            .map(attempt -> attempt.action().transferPosition())
+                            .collect(Collectors.toSet());
+                    var toReject =
+                            standings.stream().map(Standing::file).filter(file -> rejected.contains(file.position()));
+                    return actions.refuseIfWithdrawn(call, toReject.toList(), seen.position())
+                            .thenApply(evidence ->
+                                    new Judged(restingOn(evidence, attempts), Standing.unread(ids, standings)));
+                });
+    }
+
+    /** By the time of the save, an id may belong to a later transfer. */
+    private static Set<Long> positionsOf(List<TransferFile> files) {
+        return files.stream().map(TransferFile::position).collect(Collectors.toSet());
+    }
+
+    private static List<Name> idsOf(List<TransferFile> files) {
+        return files.stream().map(file -> file.transfer().id()).distinct().toList();
     }
 
     /** They are saved all or none, so the first can carry it for all. */
@@ -168,24 +211,13 @@ final class BulkResolution {
     }
 
     private Precondition preconditionOf(Standing standing) {
-        var own = standing.precondition(verb);
-        return untouchedCase == null
-                ? own
-                : Precondition.allOf(List.of(own, Precondition.at(own.readAt(), new Thing.CaseWork(untouchedCase.id))));
+        var work = cases.stream().filter(_ -> seen.isStated()).<Thing>map(id -> new Thing.CaseWork(Name.of(id)));
+        return Precondition.allOf(List.of(
+                standing.precondition(verb), new Precondition(standing.read().position(), work.toList())));
     }
 
     private Stream<Actions.Attempt> spare(Enum<?> cause) {
         spared.merge(Choices.label(cause), 1, Integer::sum);
         return Stream.of();
-    }
-
-    private CompletionStage<Actions.Effect> save(List<Actions.Attempt> attempts, List<Standing> standings) {
-        var earlier = untouchedCase;
-        if (earlier == null || attempts.isEmpty()) {
-            return actions.save(call, attempts);
-        }
-        untouchedCase = new CaseView(earlier.id, standings.getFirst().read().position());
-        return actions.refuseIfColleagueResolved(call, earlier.id.toString(), earlier.readAt())
-                .thenCompose(_ -> actions.save(call, attempts));
     }
 }

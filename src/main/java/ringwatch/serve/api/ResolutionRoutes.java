@@ -136,6 +136,7 @@ final class ResolutionRoutes {
                 Action.Verb.RELEASE,
                 Actions.why(row, Action.Verb.RELEASE, BulkResolution.MAX_WHY_CHARS),
                 seen,
+                List.of(),
                 (wish, standing) -> ResolutionRules.forCleanTimeout(wish, view, standing));
         var rules = service.casework().rules();
         Predicate<TransferFile> mustAsk =
@@ -170,46 +171,11 @@ final class ResolutionRoutes {
 
     private CompletionStage<Reply> resolveCase(Call call, JsonRow row, Seen seen) {
         var verb = Choices.one("action", row.get("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
-        return resolveCase(call, row, verb, Actions.why(row, verb, BulkResolution.MAX_WHY_CHARS), seen, _ -> {});
-    }
-
-    /** Goes through the transfers that one page of a case's alerts cites. Its answer begins with {@code before}. */
-    CompletionStage<Reply> resolveCase(
-            Call call, JsonRow row, Action.Verb verb, String why, Seen seen, Json.Members before) {
-        // A position alone does not say which page it is from. Each has what was done to the case itself.
-        boolean isBare = Seen.isPosition(row.get("seen"));
+        var why = Actions.why(row, verb, BulkResolution.MAX_WHY_CHARS);
         var id = call.parameter("id");
-        var page = service.casework().caseFile(id, Paging.after(call), CaseRoutes.MAX_ALERTS);
-        return call.read(page, () -> CaseRoutes.missing("case", id), file -> file)
-                .thenCompose(file -> {
-                    var view = (isBare ? seen.showingOnly(file.state().remarks()) : seen).of(call);
-                    var bulk = new BulkResolution(
-                            service,
-                            call,
-                            verb,
-                            why,
-                            seen,
-                            (wish, standing) -> ResolutionRules.forAllOfCase(id, wish, view, standing));
-                    if (verb == Action.Verb.RELEASE) {
-                        Actions.refuse(ResolutionRules.confirmationOfAll(file.state(), seen.alerts()));
-                    }
-                    if (seen.isStated()) {
-                        Actions.refuseIfMissed(view, file.state().bearings(), verb);
-                        bulk.whileUntouched(id, file.readAt());
-                    }
-                    boolean more = file.goesOnBelow(seen.alerts());
-                    // Only the first page looks at the whole case, or each would read all that those before it
-                    // resolved.
-                    return actions.refuseIfColleagueResolved(
-                                    call, id, Paging.after(call) == 0 ? seen.position() : Seen.UNSTATED)
-                            .thenCompose(_ -> bulk.resolve(file.stoppedThrough(seen.alerts())))
-                            .thenApply(_ -> bulk.reply(json -> {
-                                before.write(json);
-                                json.writeNumberProperty("resolved", bulk.resolved());
-                                bulk.spared(Ruling.Cause.IN_OTHER_CASES).write(json);
-                                json.writeStringProperty("next", more ? Long.toString(file.next()) : null);
-                            }));
-                });
+        return call.read(service.casework().caseStanding(id), () -> CaseRoutes.missing("case", id), found -> found)
+                .thenCompose(standing -> CaseResolution.of(service, call, row, verb, why, seen, standing))
+                .thenCompose(page -> page.finish(Actions.Effect.NONE, false, _ -> {}));
     }
 
     /** A bank learns what became of its transfers, and a switch of all, but not who decided it or why. */

@@ -1,9 +1,15 @@
 package ringwatch.serve.casework;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +26,7 @@ import ringwatch.cluster.ledger.Approvals;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.casework.Bearing.Warning;
 import ringwatch.serve.query.AccountLookup;
+import ringwatch.serve.query.Inquiries.Moment;
 import ringwatch.store.reference.AccountState;
 import ringwatch.store.reference.FlagState;
 
@@ -27,50 +34,97 @@ import ringwatch.store.reference.FlagState;
  * All that bears on changing an account's flags.
  *
  * @param bareFlagAt the position of the last change of a flag, if it came as reference data and not by an action, or else 0
- * @param around on the case that it has as a mule
+ * @param around in its cases, and the reports against it
  */
 public record AccountStanding(
-        Name account, History history, long bareFlagAt, List<Approvals.Entry> requests, Remarks around, ReadMark read) {
+        Name account,
+        History history,
+        long bareFlagAt,
+        List<Approvals.Entry> requests,
+        Warnings around,
+        ReadMark read) {
+    /** Of the cases that name an account but are not its own, such as rings, it reads the newest so many. */
+    private static final int OTHER_CASES = 32;
+
+    /** @param withOtherCases finding those takes a question to every shard */
     static void read(
-            Archive archive,
+            Readers readers,
             Reads reads,
             List<Name> accounts,
+            Predicate<Name> withOtherCases,
             Requests asked,
-            ReadMark mark,
+            Moment moment,
             Consumer<List<AccountStanding>> done) {
-        var subjects = accounts.stream()
-                .flatMap(account -> subjectsOf(account).stream())
-                .toList();
-        reads.<Name, FlagState>askAll(
-                accounts,
-                archive.keys::shard,
-                account -> new Archive.LastFlagOf(account, mark.position()),
-                flags -> archive.askHistories(
-                        reads,
-                        subjects,
-                        histories -> done.accept(IntStream.range(0, accounts.size())
-                                .mapToObj(i -> of(
-                                        accounts.get(i),
-                                        flags.get(i),
-                                        histories.get(2 * i),
-                                        histories.get(2 * i + 1),
-                                        asked,
-                                        mark))
-                                .toList())));
+        var asking = new Asking(readers.archive.keys, reads);
+        var flags = new HashMap<Name, FlagState>();
+        var histories = new HashMap<Thing.Actions, History>();
+        var others = new HashMap<Name, List<String>>();
+        var afterBoth = Asking.afterBoth(() -> readers.warnings.read(
+                reads,
+                accounts.stream()
+                        .map(account -> scopeOf(account, others.getOrDefault(account, List.of())))
+                        .toList(),
+                asked,
+                moment,
+                around -> done.accept(IntStream.range(0, accounts.size())
+                        .mapToObj(i -> {
+                            var account = accounts.get(i);
+                            var own = requireNonNull(histories.get(on(account)));
+                            long flagAt = requireNonNull(flags.get(account)).since();
+                            return new AccountStanding(
+                                    account,
+                                    own,
+                                    own.setterOfFlagAt(flagAt).isPresent() ? 0 : flagAt,
+                                    asked.on(List.of(on(account))),
+                                    around.get(i).withTheCasesOwn(),
+                                    ReadMark.of(moment));
+                        })
+                        .toList())));
+        asking.histories(accounts.stream().map(AccountStanding::on), histories, afterBoth);
+        asking.each(
+                accounts.stream(),
+                account -> account,
+                account -> new Archive.LastFlagOf(account, moment.lastPosition()),
+                flags,
+                () -> findOtherCases(
+                        asking, accounts.stream().filter(withOtherCases).iterator(), moment, others, afterBoth));
+    }
+
+    private static void findOtherCases(
+            Asking asking, Iterator<Name> accounts, Moment moment, Map<Name, List<String>> into, Runnable then) {
+        if (!accounts.hasNext()) {
+            then.run();
+            return;
+        }
+        var account = accounts.next();
+        var question = new AccountAlerts.Mentioning(account, moment.cutoff().alerts(), moment.alerts());
+        asking.reads().askEveryShard(asking.keys().shards(), question, parts -> {
+            into.put(
+                    account,
+                    parts.stream()
+                            .flatMap(part -> part.alerts().stream())
+                            .sorted(Comparator.comparingLong(Alert::number).reversed())
+                            .filter(alert -> !alert.evidence().weak())
+                            .map(Alert::caseId)
+                            .distinct()
+                            .limit(OTHER_CASES)
+                            .toList());
+            findOtherCases(asking, accounts, moment, into, then);
+        });
     }
 
     /** Of the accounts whose mule flag some of the rows would remove, or that they would exempt or trust. A row that changes nothing is left out. */
     static void readLoosenedBy(
-            Archive archive,
+            Readers readers,
             Reads reads,
             List<Event.Flagged> rows,
             Requests asked,
-            ReadMark mark,
+            Moment moment,
             Consumer<Map<Event.Flagged, AccountStanding>> done) {
         reads.<Event.Flagged, AccountState>askAll(
                 rows,
-                row -> archive.keys.shard(row.subject()),
-                row -> new AccountLookup.StateOf(row.subject(), mark.position()),
+                row -> readers.archive.keys.shard(row.subject()),
+                row -> new AccountLookup.StateOf(row.subject(), moment.lastPosition()),
                 flags -> {
                     var changes = IntStream.range(0, rows.size())
                             .filter(i -> rows.get(i).flag() == Flag.MULE
@@ -81,50 +135,62 @@ public record AccountStanding(
                             .mapToObj(rows::get)
                             .distinct()
                             .toList();
+                    // Exemptions come by the thousand, and trust is about rings.
+                    var trusted = changes.stream()
+                            .filter(row -> row.flag() == Flag.TRUSTED)
+                            .map(Event.Flagged::subject)
+                            .collect(Collectors.toSet());
                     read(
-                            archive,
+                            readers,
                             reads,
                             changes.stream().map(Event.Flagged::subject).toList(),
+                            trusted::contains,
                             asked,
-                            mark,
+                            moment,
                             standings -> done.accept(IntStream.range(0, changes.size())
                                     .boxed()
                                     .collect(Collectors.toMap(changes::get, standings::get))));
                 });
     }
 
-    private static AccountStanding of(
-            Name account, FlagState flag, History own, History ofCase, Requests asked, ReadMark mark) {
-        var subjects = subjectsOf(account);
-        return new AccountStanding(
-                account,
-                own,
-                own.setterOfFlagAt(flag.since()).isPresent() ? 0 : flag.since(),
-                asked.on(subjects),
-                new Remarks(List.of(ofCase), List.of(), List.of(subjects.getLast())),
-                mark);
+    /** The case that it has as a mule keeps its notes when a retention has forgotten all its alerts. */
+    private static WarningSearch.Scope scopeOf(Name account, List<String> otherCases) {
+        var own = Stream.of(Reason.MULE, Reason.REPORTED, Reason.HIGH_RISK_FLOW, Reason.PASS_THROUGH)
+                .map(kind -> Alert.caseIdOf(new Evidence(kind, List.of(), List.of(account), List.of(), 0)))
+                .toList();
+        return new WarningSearch.Scope(
+                List.of(WarningSearch.onCase(own.getFirst())),
+                Stream.concat(own.stream(), otherCases.stream()).distinct().toList(),
+                List.of(account));
     }
 
-    /** The account, and the case that it has as a mule. */
-    private static List<Thing.Actions> subjectsOf(Name account) {
-        var caseId = Name.of(Alert.caseIdOf(new Evidence(Reason.MULE, List.of(), List.of(account), List.of(), 0)));
-        return List.of(
-                new Thing.Actions(Action.Target.ACCOUNT, account), new Thing.Actions(Action.Target.CASE, caseId));
+    private static Thing.Actions on(Name account) {
+        return new Thing.Actions(Action.Target.ACCOUNT, account);
     }
 
+    /** Confirmed fraud stands against lifting a protection, and so does a no to that until somebody who was shown it has said yes. */
     public Stream<Bearing> bearings() {
+        long clearedAt = history.notesAnsweredAt();
+        var refusals = history.entries().stream()
+                .filter(entry -> entry.position() > clearedAt
+                        && List.of(Action.Verb.DECLINE, Action.Verb.WITHDRAW)
+                                .contains(entry.action().verb()));
+        var frauds = around.histories().stream().flatMap(each -> each.confirmation().stream());
         return Stream.of(
+                        Stream.concat(refusals, frauds).map(entry -> Bearing.of(entry, Warning.LOOSENING)),
                         Bearing.allOf(history, Long.MAX_VALUE),
                         requests.stream().flatMap(entry -> Requests.bearingsOf(entry, Warning.LOOSENING)),
-                        around.bearings(Long.MAX_VALUE))
+                        around.bearings())
                 .flatMap(Function.identity());
     }
 
     /** With it, a change is saved only while this still stands. */
     public Precondition precondition() {
-        return Precondition.allOf(List.of(
-                Precondition.at(
-                        read.position(), new Thing.Flags(account), new Thing.Actions(Action.Target.ACCOUNT, account)),
-                new Precondition(read.position(), around.reads())));
+        return Precondition.allOf(List.of(ownPrecondition(), new Precondition(read.position(), around.reads())));
+    }
+
+    /** The same for what was done to the account itself, which is enough for a change that only protects. */
+    public Precondition ownPrecondition() {
+        return Precondition.at(read.position(), new Thing.Flags(account), on(account));
     }
 }

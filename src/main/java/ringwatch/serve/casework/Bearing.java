@@ -3,6 +3,7 @@ package ringwatch.serve.casework;
 import java.util.List;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.Signature;
 
 /**
  * One thing in a standing, and when it came about. A standing has changed since a view if it has one that the view does not reach.
@@ -18,17 +19,19 @@ public record Bearing(long position, long alert, String by, Warning warning, Str
         /** Letting money go, or lifting a protection. */
         LOOSENING,
         REJECTION,
-        BOTH;
+        BOTH,
+        /** The same as {@link #LOOSENING}, but it is no news to whoever stops money. A busy case gets reports all the time. */
+        REPORT;
 
         boolean isAgainst(Action.Verb verb) {
             return verb.loosens()
-                    ? this == LOOSENING || this == BOTH
+                    ? this == LOOSENING || this == BOTH || this == REPORT
                     : verb == Action.Verb.REJECT && (this == REJECTION || this == BOTH);
         }
     }
 
-    Bearing withoutWarning() {
-        return new Bearing(position, alert, by, Warning.NONE, text);
+    Bearing as(Warning other) {
+        return other == warning ? this : new Bearing(position, alert, by, other, text);
     }
 
     static Bearing ofAlert(long number, String text) {
@@ -41,34 +44,48 @@ public record Bearing(long position, long alert, String by, Warning warning, Str
         return new Bearing(entry.position(), 0, by, warning, entry.asCause());
     }
 
-    /** @param since of what came before this position, only a note is still a warning */
+    /**
+     * What the cluster does by itself, such as expiry, is no colleague's word.
+     *
+     * @param since of what came before this position, only a note, a report or a refusal is still a warning
+     */
     static Stream<Bearing> allOf(History history, long since) {
         long notesEnd = history.notesAnsweredAt();
         var current = List.of(history.lastChangeAt(), history.lastVerdictAt());
-        return history.entries().stream().filter(History.Entry::counts).map(entry -> {
-            boolean isNews = entry.position() > since;
-            boolean stands = isNews && current.contains(entry.position());
-            return of(
-                    entry,
-                    switch (entry.action().verb()) {
-                        case NOTE ->
-                            entry.position() < notesEnd ? Warning.NONE : isNews ? Warning.BOTH : Warning.LOOSENING;
-                        case REPORT, DECLINE, WITHDRAW -> Warning.LOOSENING;
-                        case TAKE, REOPEN -> stands ? Warning.BOTH : Warning.NONE;
-                        case FALSE_ALARM -> stands ? Warning.REJECTION : Warning.NONE;
-                        // A confirmation and a flag are objections, or are weighed as flags.
-                        case PUT_BACK,
-                                CONFIRM,
-                                RELEASE,
-                                REJECT,
-                                OPEN_CASE,
-                                FLAG_MULE,
-                                UNFLAG_MULE,
-                                EXEMPT,
-                                UNEXEMPT,
-                                TRUST,
-                                DISTRUST -> Warning.NONE;
-                    });
-        });
+        return history.entries().stream()
+                .filter(entry ->
+                        entry.counts() && !Signature.isOfCluster(entry.action().by()))
+                .map(entry -> {
+                    boolean isNews = entry.position() > since;
+                    boolean stands = isNews && current.contains(entry.position());
+                    return of(
+                            entry,
+                            switch (entry.action().verb()) {
+                                case NOTE ->
+                                    entry.position() < notesEnd
+                                            ? Warning.NONE
+                                            : isNews ? Warning.BOTH : Warning.LOOSENING;
+                                case REPORT -> Warning.LOOSENING;
+                                // A no to an account's flag speaks against no payment.
+                                case DECLINE, WITHDRAW ->
+                                    entry.action().target() == Action.Target.TRANSFER
+                                            ? Warning.LOOSENING
+                                            : Warning.NONE;
+                                case TAKE, REOPEN -> stands ? Warning.BOTH : Warning.NONE;
+                                case FALSE_ALARM -> stands ? Warning.REJECTION : Warning.NONE;
+                                // A confirmation and a flag are objections, or are weighed as flags.
+                                case PUT_BACK,
+                                        CONFIRM,
+                                        RELEASE,
+                                        REJECT,
+                                        OPEN_CASE,
+                                        FLAG_MULE,
+                                        UNFLAG_MULE,
+                                        EXEMPT,
+                                        UNEXEMPT,
+                                        TRUST,
+                                        DISTRUST -> Warning.NONE;
+                            });
+                });
     }
 }

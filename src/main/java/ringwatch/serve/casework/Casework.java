@@ -2,17 +2,18 @@ package ringwatch.serve.casework;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import ringwatch.base.loop.Loop;
-import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Member;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Rules;
 import ringwatch.cluster.ledger.Ledger;
@@ -49,6 +50,10 @@ public final class Casework {
 
     public Waits waits() {
         return waits;
+    }
+
+    public CaseIndexes caseIndexes() {
+        return readers.caseIndexes;
     }
 
     public Oversight oversight() {
@@ -152,12 +157,21 @@ public final class Casework {
 
     /** Of those of the transfers that exist. If very many cases cite them, the later ones are left {@link Standing#unread}. */
     public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
+        return standings(ids, Standings.Purpose.PERSON);
+    }
+
+    /** The same, each with the warnings of these cases too. */
+    public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids, List<String> cases) {
+        return standings(ids, new Standings.Purpose(cases, true));
+    }
+
+    private CompletableFuture<Read<List<Standing>>> standings(List<Name> ids, Standings.Purpose purpose) {
         return afterChecks(checked -> (moment, reads, done) -> readers.archive.askTransfers(reads, ids, files -> {
             // A timeout's row reaches its shard only with its notice, but its bank has been told already.
             if (moment.rowsAwaitNotice() && files.stream().anyMatch(TransferFile::lacksRow)) {
                 done.accept(new Read.Unavailable<>("Newer rows wait for every shard to catch up"));
             } else {
-                readers.standings.readFirst(reads, files, checked, moment, Read.found(done));
+                readers.standings.readFirst(reads, files, checked, moment, purpose, Read.found(done));
             }
         }));
     }
@@ -177,7 +191,7 @@ public final class Casework {
 
     CompletableFuture<Read<OwnResolutions.Found<DueTransfers.Due>>> standingsOfDue(List<DueTransfers.Due> due) {
         var ids = due.stream().map(DueTransfers.Due::id).distinct().toList();
-        return Read.after(standings(ids), standings -> {
+        return Read.after(standings(ids, Standings.Purpose.EXPIRY), standings -> {
             var unread = Set.copyOf(Standing.unread(ids, standings));
             var left = due.stream().filter(each -> unread.contains(each.id())).toList();
             return CompletableFuture.completedFuture(new Read.Found<>(new OwnResolutions.Found<>(standings, left)));
@@ -206,13 +220,6 @@ public final class Casework {
                         standings -> done.accept(new Read.Found<>(new OwnResolutions.Found<>(standings, List.of())))));
     }
 
-    /** The first release or rejection after a position, of one of a case's transfers, by someone other than the asker. */
-    public CompletableFuture<Read<Listing<History.Entry>>> resolvedByColleague(
-            String caseId, String asker, long after) {
-        return inquiries.ofShards((moment, reads, done) ->
-                readers.resolutions.byColleague(reads, caseId, asker, after, moment.lastPosition(), Read.found(done)));
-    }
-
     /** A page of the feed of decisions, with their transfers. */
     public CompletableFuture<Read<Results.Page<DecidedTransfers.Item>>> withTransfers(
             CompletableFuture<Read<Results.Page<Row>>> decisions) {
@@ -227,30 +234,43 @@ public final class Casework {
     }
 
     public CompletableFuture<Read<AccountStanding>> accountStanding(Name account) {
-        return inquiries.ofShards(
+        return withWarnings(
                 Requests::of,
                 asked -> (moment, reads, done) -> AccountStanding.read(
-                        readers.archive,
+                        readers,
                         reads,
                         List.of(account),
+                        _ -> true,
                         asked,
-                        ReadMark.of(moment),
+                        moment,
                         one -> done.accept(new Read.Found<>(one.getFirst()))));
     }
 
     /** For each of the rows that would lift an account's protection, that account's standing. */
     public CompletableFuture<Read<Map<Event.Flagged, AccountStanding>>> loosenedBy(List<Event.Flagged> rows) {
-        return inquiries.ofShards(
+        return withWarnings(
                 Requests::of,
-                asked -> (moment, reads, done) -> AccountStanding.readLoosenedBy(
-                        readers.archive, reads, rows, asked, ReadMark.of(moment), Read.found(done)));
+                asked -> (moment, reads, done) ->
+                        AccountStanding.readLoosenedBy(readers, reads, rows, asked, moment, Read.found(done)));
+    }
+
+    /** @param account one that its alerts may name */
+    public CompletableFuture<Read<CaseStanding>> caseStanding(String id, Optional<Name> account) {
+        return withWarnings(
+                ledger -> Map.entry(ledger.approvals().state(), ledger.format()),
+                asked -> (moment, reads, done) -> CaseStanding.read(
+                        readers.warnings,
+                        reads,
+                        id,
+                        account,
+                        asked.getKey(),
+                        asked.getValue(),
+                        moment,
+                        found -> done.accept(Read.of(found))));
     }
 
     public CompletableFuture<Read<CaseStanding>> caseStanding(String id) {
-        return inquiries.ofShards(
-                Requests::of,
-                asked -> (moment, reads, done) -> CaseStanding.read(
-                        readers.archive, reads, id, asked, ReadMark.of(moment), found -> done.accept(Read.of(found))));
+        return caseStanding(id, Optional.empty());
     }
 
     public CompletableFuture<Read<CaseFile>> caseFile(String id, long after, int limit) {
@@ -298,9 +318,8 @@ public final class Casework {
                 (moment, reads, done) -> FirstWaiting.read(readers, reads, cases, moment.alerts(), Read.found(done)));
     }
 
-    public CompletableFuture<Read<List<History>>> histories(Action.Target target, List<Name> subjects) {
-        return inquiries.ofShards(
-                (_, reads, done) -> readers.archive.askHistories(reads, target, subjects, Read.found(done)));
+    public CompletableFuture<Read<List<History>>> histories(List<Precondition.Thing.Actions> subjects) {
+        return inquiries.ofShards((_, reads, done) -> readers.archive.askHistories(reads, subjects, Read.found(done)));
     }
 
     /** Of the transfers of one bank, or of all if its name is empty. */
@@ -317,6 +336,11 @@ public final class Casework {
 
     /** Asks the ledger first which checks have ended, so that the shards then have all that those found. */
     private <T> CompletableFuture<Read<T>> afterChecks(Function<Checked, Inquiries.OfShards<T>> query) {
-        return Read.after(inquiries.ofLedger(Checked::of), checked -> inquiries.ofShards(checked::withRequests, query));
+        return Read.after(inquiries.ofLedger(Checked::of), checked -> withWarnings(checked::withRequests, query));
+    }
+
+    private <L, T> CompletableFuture<Read<T>> withWarnings(
+            Function<Ledger, L> look, Function<L, Inquiries.OfShards<T>> query) {
+        return readers.caseIndexes.untilIndexed(() -> inquiries.ofShards(look, query));
     }
 }

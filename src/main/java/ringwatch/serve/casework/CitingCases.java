@@ -4,12 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Gatherers;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
-import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Citations.Citation;
 import ringwatch.pipeline.sink.Citations.Cited;
@@ -28,6 +26,7 @@ final class CitingCases {
     /** @param crowded the transfers that more cases cite than are listed */
     record Found(List<Citation> citations, List<Cited> crowded) {}
 
+    /** Only nodes of 0.4.0 ask it. */
     @WireId(718)
     record CitedIn(String caseId, List<Cited> transfers) implements Question.Query<Some> {}
 
@@ -59,18 +58,6 @@ final class CitingCases {
     /** The same for as many of the first transfers as bounded work allows, and at least one. It tells how many. */
     void findFirst(Reads reads, List<Cited> transfers, long through, ObjIntConsumer<Found> done) {
         new Search(reads, transfers, through, BUDGET, done).goOn(0, 0);
-    }
-
-    /** Gives those of the transfers that one case cites. */
-    void citedIn(Reads reads, String caseId, List<Cited> transfers, Consumer<List<Cited>> done) {
-        reads.<List<Cited>, Some>askAll(
-                transfers.stream()
-                        .gather(Gatherers.windowFixed(ListMerge.MAX_STEPS))
-                        .toList(),
-                _ -> AlertSink.shardOf(archive.keys, caseId),
-                part -> new CitedIn(caseId, part),
-                parts -> done.accept(
-                        parts.stream().flatMap(part -> part.transfers.stream()).toList()));
     }
 
     private final class Search {

@@ -2,11 +2,15 @@ package ringwatch.serve.casework;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
@@ -16,6 +20,7 @@ import ringwatch.pipeline.sink.Closings;
 public record History(List<Entry> entries) {
     static final History EMPTY = new History(List.of());
 
+    private static final int RECENT = 500;
     private static final long RESEND_MICROS = 60_000_000;
 
     /** A saved action. One that lost a race with a colleague's stays on record, and has no effect. */
@@ -40,7 +45,23 @@ public record History(List<Entry> entries) {
         }
         var longer = new ArrayList<>(entries);
         longer.add(new Entry(position, action, clashOf(action).isEmpty()));
-        return new History(longer);
+        return new History(longer.size() % RECENT == 0 ? withoutSettledPast(longer) : longer);
+    }
+
+    /**
+     * A case or account can be worked for years. Of what is not recent, a closing goes together with the reopening that undid it,
+     * and only so many of each other kind stay. The feed of changes has them all.
+     */
+    private static List<Entry> withoutSettledPast(List<Entry> all) {
+        var past = all.subList(0, all.size() - RECENT);
+        var closings = Set.copyOf(new History(past).closings());
+        var counts = new EnumMap<Action.Verb, Integer>(Action.Verb.class);
+        var kept = past.reversed().stream()
+                .filter(entry -> entry.counts && (!isVerdict(entry.action) || closings.contains(entry)))
+                .filter(entry -> counts.merge(entry.action.verb(), 1, Integer::sum) <= RECENT)
+                .toList();
+        return Stream.concat(kept.reversed().stream(), all.stream().skip(past.size()))
+                .toList();
     }
 
     /**
@@ -80,17 +101,49 @@ public record History(List<Entry> entries) {
         return action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
     }
 
-    Optional<Entry> resolutionByColleague(String author, long seen) {
-        return resolution()
-                .filter(entry -> entry.position > seen && !entry.action.by().equals(author));
-    }
-
     /**
-     * Earlier notes stand no longer: whoever closed the case, or cleared the account, was shown them. Those on a transfer always stand.
+     * Earlier notes stand no longer: whoever found the case a false alarm, or cleared the account, was shown them. Confirming fraud
+     * ends none, and those on a transfer always stand.
      */
     long notesAnsweredAt() {
-        return positionOfLast(action -> action.verb().closesCase()
-                || action.flag().filter(Event.Flagged::loosens).isPresent());
+        return Math.max(
+                falseAlarmAt(),
+                positionOfLast(
+                        action -> action.flag().filter(Event.Flagged::loosens).isPresent()));
+    }
+
+    /** The last that no reopening has undone. */
+    Optional<Entry> falseAlarm() {
+        return closings().reversed().stream()
+                .filter(entry -> entry.action.verb() == Action.Verb.FALSE_ALARM)
+                .findFirst();
+    }
+
+    /** Its position, or 0. */
+    long falseAlarmAt() {
+        return falseAlarm().map(Entry::position).orElse(0L);
+    }
+
+    History withoutResolutions() {
+        return new History(entries.stream()
+                .filter(entry -> !entry.action.verb().resolvesTransfer())
+                .toList());
+    }
+
+    Set<Long> positionsOf(Action.Verb verb) {
+        return entries.stream()
+                .filter(entry -> entry.action.verb() == verb)
+                .map(Entry::position)
+                .collect(Collectors.toSet());
+    }
+
+    /** Those since the last closing or change of a flag. */
+    public long latestNotes() {
+        long after = positionOfLast(
+                action -> action.verb().closesCase() || action.flag().isPresent());
+        return positionsOf(Action.Verb.NOTE).stream()
+                .filter(position -> position > after)
+                .count();
     }
 
     boolean hasUnansweredNote() {

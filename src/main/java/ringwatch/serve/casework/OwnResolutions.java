@@ -115,7 +115,7 @@ public final class OwnResolutions<T> {
             if (ruling instanceof Ruling.Allowed(var action)) {
                 offered.add(transfer);
                 events.add(new Event.Acted(action));
-                var unchanged = standing.precondition(action.verb());
+                var unchanged = standing.unattendedPrecondition(action.verb());
                 // No alert speaks against a rejection.
                 preconditions.add(
                         action.verb() == Action.Verb.RELEASE

@@ -10,6 +10,8 @@ import ringwatch.store.Facts;
 public final class Readers {
     final Archive archive;
     final CaseQueue cases;
+    final CaseIndexes caseIndexes = new CaseIndexes();
+    final WarningSearch warnings;
     final Standings standings;
     final TimeoutQueue timeouts;
     final Waiting waiting;
@@ -29,13 +31,14 @@ public final class Readers {
         archive = new Archive(keys, facts, holdings);
         cases = new CaseQueue(archive, holdings);
         citingCases = new CitingCases(archive);
-        standings = new Standings(archive, citingCases);
+        warnings = new WarningSearch(archive, caseIndexes);
+        standings = new Standings(archive, citingCases, warnings);
         var stops = new StopLists(archive, holdings);
         timeouts = new TimeoutQueue(archive, standings, stops);
         waiting = new Waiting(archive, stops);
         census = new Census(archive, stops);
         lateChecks = new Timeouts(archive, standings);
-        resolutions = new Resolutions(archive, citingCases);
+        resolutions = new Resolutions(archive);
         neighbours = new Neighbours(archive, edges);
         tracer = new Tracer(archive, edges);
         bankAlerts = new BankAlerts(archive);
@@ -53,6 +56,7 @@ public final class Readers {
         archive.serve(answers);
         cases.serve(answers);
         citingCases.serve(answers);
+        warnings.serve(answers);
         timeouts.serve(answers);
         waiting.serve(answers);
         census.serve(answers);

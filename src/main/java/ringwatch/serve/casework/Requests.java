@@ -1,9 +1,8 @@
 package ringwatch.serve.casework;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
@@ -18,26 +17,25 @@ import ringwatch.serve.casework.Bearing.Warning;
  *
  * @param format the one in force
  */
-record Requests(Map<Thing.Actions, List<Approvals.Entry>> bySubject, int format) {
+record Requests(Function<Thing.Actions, List<Approvals.Entry>> bySubject, int format) {
     /** On the front loop, at the position that the query reads at. */
     static Requests of(Ledger ledger) {
-        return of(ledger.approvals().state(), ledger.format());
+        return new Requests(ledger.approvals().bySubject(), ledger.format());
     }
 
     static Requests of(List<Approvals.Entry> entries, int format) {
-        var found = new HashMap<Thing.Actions, List<Approvals.Entry>>();
-        for (var entry : entries) {
-            entry.request()
-                    .subject()
-                    .ifPresent(subject -> found.computeIfAbsent(subject, _ -> new ArrayList<>())
-                            .add(entry));
-        }
-        return new Requests(found, format);
+        return new Requests(subject -> among(entries, subject::equals), format);
+    }
+
+    static List<Approvals.Entry> among(List<Approvals.Entry> entries, Predicate<Thing.Actions> subjects) {
+        return entries.stream()
+                .filter(entry -> entry.request().subject().filter(subjects).isPresent())
+                .toList();
     }
 
     List<Approvals.Entry> on(List<Thing.Actions> subjects) {
         return subjects.stream()
-                .flatMap(subject -> bySubject.getOrDefault(subject, List.of()).stream())
+                .flatMap(subject -> bySubject.apply(subject).stream())
                 .toList();
     }
 

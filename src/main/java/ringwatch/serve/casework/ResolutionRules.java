@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import ringwatch.base.input.RuleValues;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
@@ -101,9 +102,11 @@ public final class ResolutionRules {
     /**
      * For a bank's own payment that waits. It is shown nothing of the standing, so it can overrule nothing, and a refusal has no cause.
      *
+     * @param ofRow the rules that the payment was checked under
      * @param mayResolve the decisions that are left to banks
      */
-    public static Optional<Action> forBank(Rules rules, List<Decision> mayResolve, Action wish, Standing standing) {
+    public static Optional<Action> forBank(
+            Rules rules, Rules ofRow, List<Decision> mayResolve, Action wish, Standing standing) {
         var file = standing.file();
         // A timeout says review, whatever its checks found later.
         boolean isHubsHold = !mayResolve.contains(Decision.HOLD)
@@ -111,8 +114,8 @@ public final class ResolutionRules {
                 && file.unwatchedFindings().stream()
                         .map(Indexes.Finding::kind)
                         .anyMatch(kind -> Reason.CHECKED.contains(kind)
-                                && rules.effectOf(kind, file.transfer().id()) == Effect.HOLD);
-        return unattended(rules, wish, standing, !isHubsHold && standing.isUnopposed())
+                                && ofRow.effectOf(kind, file.transfer().id()) == Effect.HOLD);
+        return unattended(rules, wish, standing, !isHubsHold && !standing.isInTakenCase() && standing.isUnopposed())
                         instanceof Ruling.Allowed(var action)
                 ? Optional.of(action)
                 : Optional.empty();
@@ -144,9 +147,20 @@ public final class ResolutionRules {
     public static Ruling forAllOfCase(String caseId, Action wish, Viewpoint view, Standing standing) {
         var file = standing.file();
         boolean pays = wish.verb() == Action.Verb.RELEASE;
-        var resolved = file.history().resolutionByColleague(view.author(), view.statedPosition());
+        var resolved = view.missed(
+                Stream.concat(
+                                file
+                                        .history()
+                                        .resolution()
+                                        .flatMap(last -> Deed.of(last.position(), last.action()))
+                                        .stream(),
+                                standing.around().cases().stream()
+                                        .filter(each -> each.state().id().equals(caseId))
+                                        .flatMap(each -> each.resolutions().stream()))
+                        .flatMap(deed -> deed.asResolutionBefore(wish.verb())),
+                wish.verb());
         if (resolved.isPresent()) {
-            return new Ruling.Refused(resolvedSince(resolved.get()));
+            return new Ruling.Refused(resolved.get());
         } else if (!file.isWaiting()) {
             return new Ruling.Spared(Cause.NOT_WAITING);
         }
@@ -165,7 +179,11 @@ public final class ResolutionRules {
         } else if (standing.bearings().anyMatch(each -> view.hides(each, wish.verb()))) {
             return new Ruling.Spared(Cause.CHANGED_SINCE);
         }
-        return forOne(wish, view, overruling(standing.objections(), standing).despite(), standing);
+        var ruling =
+                forOne(wish, view, overruling(standing.objections(), standing).despite(), standing);
+        return pays && ruling instanceof Ruling.Allowed && standing.wasClearedAfter(view.statedPosition(), caseId)
+                ? new Ruling.Spared(Cause.CHANGED_SINCE)
+                : ruling;
     }
 
     /** The confirmation that leaves nothing to release among a case's alerts through a number. */
@@ -176,13 +194,6 @@ public final class ResolutionRules {
                         || state.lastClosing()
                                 .filter(Action.Verb.CONFIRM::equals)
                                 .isPresent());
-    }
-
-    /** A page of a case is out of date once a colleague has released or rejected one of the case's transfers. */
-    public static String resolvedSince(History.Entry byColleague) {
-        var action = byColleague.action();
-        var deed = action.verb() == Action.Verb.RELEASE ? "released" : "rejected";
-        return "%s has since %s the case's transfer %s".formatted(action.by(), deed, action.subject());
     }
 
     private static Overruling overruling(List<Objection> objections, Standing standing) {

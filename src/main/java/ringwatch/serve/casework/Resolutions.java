@@ -1,7 +1,6 @@
 package ringwatch.serve.casework;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
-import ringwatch.pipeline.sink.Citations;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.serve.query.Results;
 import ringwatch.store.FactKey;
@@ -22,15 +20,12 @@ final class Resolutions {
     @WireId(706)
     record Scan(String bank, long through, Rank from, int wanted) implements Question.Query<Hits> {}
 
+    /** Only nodes of 0.4.0 ask it. */
     @WireId(716)
     record ScanCase(String caseId, String asker, long through, Rank from) implements Question.Query<Hits> {}
 
     /** @param hasAlertInCase its transfer has, in the case that was asked about */
     record Hit(History.Entry entry, boolean hasAlertInCase) implements ListMerge.Item {
-        Citations.Cited transfer() {
-            return new Citations.Cited(entry.action().subject(), entry.action().transferPosition());
-        }
-
         @Override
         public Rank rank() {
             return Rank.of(entry.position());
@@ -40,10 +35,8 @@ final class Resolutions {
     record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
 
     private final Archive archive;
-    private final CitingCases citingCases;
 
-    Resolutions(Archive archive, CitingCases citingCases) {
-        this.citingCases = citingCases;
+    Resolutions(Archive archive) {
         this.archive = archive;
     }
 
@@ -64,27 +57,6 @@ final class Resolutions {
         new ListMerge<Hit, Hits>(reads, limit, hits -> done.accept(hits.asPage(limit, through, Hit::entry)))
                 .gather(
                         ListMerge.everyShard(archive.keys, (from, wanted) -> new Scan(bank, through, from, wanted)),
-                        Rank.of(after + 1));
-    }
-
-    /** Costs what has been resolved since, however large the case is. */
-    void byColleague(
-            Reads reads, String caseId, String asker, long after, long through, Consumer<Listing<History.Entry>> done) {
-        ListMerge.Sieve<Hit> inCase = (hits, then) -> citingCases.citedIn(
-                reads, caseId, hits.stream().map(Hit::transfer).toList(), found -> {
-                    var cited = Set.copyOf(found);
-                    then.accept(hits.stream()
-                            .filter(hit -> hit.hasAlertInCase || cited.contains(hit.transfer()))
-                            .toList());
-                });
-        new ListMerge<Hit, Hits>(
-                        reads,
-                        1,
-                        inCase,
-                        hits -> done.accept(new Listing<>(
-                                hits.items().stream().map(Hit::entry).toList(), hits.gaveUpAt() == null)))
-                .gather(
-                        ListMerge.everyShard(archive.keys, (from, _) -> new ScanCase(caseId, asker, through, from)),
                         Rank.of(after + 1));
     }
 

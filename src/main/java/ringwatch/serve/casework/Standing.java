@@ -22,7 +22,7 @@ import ringwatch.store.reference.FlagState;
  * @param cases those of its own alerts, and then those that only cite it
  * @param requests for its release, or for an outcome
  * @param flags of its two ends, and of the accounts on the way to a mule or round a ring. None unless it is waiting
- * @param around on those accounts, and on the other legs of the alerts that have it. None unless it is waiting
+ * @param around on those accounts, on the other legs of the alerts that have it, and in its cases. None unless it is waiting
  * @param objections none unless it is waiting
  * @param format the one in force
  */
@@ -31,7 +31,7 @@ public record Standing(
         List<InCase> cases,
         List<Approvals.Entry> requests,
         List<Flags> flags,
-        Remarks around,
+        Warnings around,
         List<Objection> objections,
         ReadMark read,
         int format) {
@@ -98,7 +98,7 @@ public record Standing(
                                 .flatMap(entry -> Requests.bearingsOf(
                                         entry, isForRelease(entry) ? Warning.LOOSENING : Warning.NONE)),
                         cases.stream().flatMap(this::bearingsOf),
-                        around.bearings(since),
+                        around.bearingsOn(since),
                         flagBearings())
                 .flatMap(Function.identity());
     }
@@ -126,6 +126,11 @@ public record Standing(
             reads.add(new Thing.AnyConfirmation());
         }
         return new Precondition(read.position(), reads);
+    }
+
+    /** The same for a bank or the cluster itself. It is no work on the transfer's cases, and so holds up nobody who closes one. */
+    public Precondition unattendedPrecondition(Action.Verb verb) {
+        return precondition(verb).without(Thing.CaseState.class);
     }
 
     /** With it, an action is saved only if no retention has forgotten the transfer or one of its alerts since. */
@@ -159,6 +164,29 @@ public record Standing(
     /** Whether somebody has asked for its release, and has no answer yet. */
     boolean awaitsApproval() {
         return requests.stream().anyMatch(entry -> entry.status() == Approvals.Status.WAITING && isForRelease(entry));
+    }
+
+    /**
+     * Whether something that spoke against its release may have ended after a position, so that a list from then has it as spared.
+     * That a case was closed in order to release it does not count.
+     */
+    boolean wasClearedAfter(long position, String caseId) {
+        var ofCases = caseActions().stream()
+                .filter(entry -> entry.action().verb() == Action.Verb.REOPEN
+                        || (entry.action().verb() == Action.Verb.FALSE_ALARM
+                                && !entry.action().subject().toString().equals(caseId)))
+                .map(History.Entry::position);
+        return Stream.of(
+                        ofCases,
+                        flags.stream().map(Flags::lastClearing),
+                        requests.stream().map(Approvals.Entry::endedAt))
+                .flatMap(Function.identity())
+                .anyMatch(at -> at > position);
+    }
+
+    /** Whether an analyst is working on one of its cases. */
+    boolean isInTakenCase() {
+        return cases.stream().anyMatch(inCase -> inCase.status.history().owner().isPresent());
     }
 
     /** As it would be if its check ended now. */
@@ -198,7 +226,7 @@ public record Standing(
                         Stream.of(Bearing.ofAlert(inCase.number, text)),
                         opening,
                         Bearing.allOf(status.history(), file.position())
-                                .map(each -> inCase.bearsOnIt() ? each : each.withoutWarning()))
+                                .map(each -> inCase.bearsOnIt() ? each : each.as(Warning.NONE)))
                 .flatMap(Function.identity());
     }
 

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,7 +23,6 @@ import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Precondition.Thing;
 import ringwatch.base.model.Reason;
 import ringwatch.cluster.ledger.Approvals;
-import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.Citations.Citation;
 import ringwatch.pipeline.sink.Citations.Cited;
@@ -37,10 +35,26 @@ import ringwatch.serve.query.Inquiries.Moment;
 
 /** Gathers the {@link Standing} of transfers. This alone knows what speaks against paying one. Owned by the query loop. */
 final class Standings {
+    /** Of the cases that only cite a transfer, so many are read as a whole. Each is an objection while it is open. */
+    private static final int CITING_CASES_READ = 4;
+
+    /**
+     * What the standings are read for.
+     *
+     * @param cases those that a person resolves as a whole
+     * @param paysFindings false for the cluster itself, which has no use for the warnings in the case of what its checks have stopped
+     */
+    record Purpose(List<String> cases, boolean paysFindings) {
+        static final Purpose PERSON = new Purpose(List.of(), true);
+        static final Purpose EXPIRY = new Purpose(List.of(), false);
+    }
+
     private final Archive archive;
     private final CitingCases citingCases;
+    private final WarningSearch warnings;
 
-    Standings(Archive archive, CitingCases citingCases) {
+    Standings(Archive archive, CitingCases citingCases, WarningSearch warnings) {
+        this.warnings = warnings;
         this.archive = archive;
         this.citingCases = citingCases;
     }
@@ -62,17 +76,23 @@ final class Standings {
                 reads,
                 asCited(files).stream().filter(mayBeCited).toList(),
                 moment.alerts(),
-                found -> new Reading(reads, files, checked, moment).finish(found, done));
+                found -> new Reading(reads, files, checked, moment, Purpose.PERSON).finish(found, done));
     }
 
     /** The same for the first of them, as many as bounded work allows. */
     void readFirst(
-            Reads reads, List<TransferFile> files, Checked checked, Moment moment, Consumer<List<Standing>> done) {
+            Reads reads,
+            List<TransferFile> files,
+            Checked checked,
+            Moment moment,
+            Purpose purpose,
+            Consumer<List<Standing>> done) {
         citingCases.findFirst(
                 reads,
                 asCited(files),
                 moment.alerts(),
-                (found, count) -> new Reading(reads, files.subList(0, count), checked, moment).finish(found, done));
+                (found, count) ->
+                        new Reading(reads, files.subList(0, count), checked, moment, purpose).finish(found, done));
     }
 
     private static List<Cited> asCited(List<TransferFile> files) {
@@ -81,7 +101,9 @@ final class Standings {
 
     /** What the shards have said so far about some transfers. */
     private final class Reading {
-        private final Reads reads;
+        private final Asking asking;
+        private final Purpose purpose;
+        private final Moment moment;
         private final List<TransferFile> files;
         private final Checked checked;
         private final ReadMark mark;
@@ -90,11 +112,13 @@ final class Standings {
         private final Set<Cited> crowded = new HashSet<>();
         private final Map<String, CaseStatus> cases = new HashMap<>();
         private final Map<Archive.AlertOf, Alert> alerts = new HashMap<>();
-        private final Map<Thing.Actions, History> histories = new HashMap<>();
+        private final Map<Long, Warnings> around = new HashMap<>();
         private final Map<Name, Flags> flags = new HashMap<>();
 
-        Reading(Reads reads, List<TransferFile> files, Checked checked, Moment moment) {
-            this.reads = reads;
+        Reading(Reads reads, List<TransferFile> files, Checked checked, Moment moment, Purpose purpose) {
+            this.asking = new Asking(archive.keys, reads);
+            this.purpose = purpose;
+            this.moment = moment;
             this.files = files;
             this.checked = checked;
             this.mark = ReadMark.of(moment);
@@ -116,33 +140,41 @@ final class Standings {
             var ids = Stream.concat(
                     files.stream().flatMap(file -> file.findings().stream()).map(Finding::caseId),
                     found.citations().stream().map(Citation::caseId));
-            askEach(ids, Name::of, id -> new CaseStatus.Of(id, mark.alerts()), cases, then);
+            asking.each(ids, Name::of, id -> new CaseStatus.Of(id, mark.alerts()), cases, then);
         }
 
         private void readAlerts(Runnable then) {
-            askEach(waiting().flatMap(this::alertsOf), ask -> Name.of(ask.caseId()), ask -> ask, alerts, then);
+            asking.each(waiting().flatMap(this::alertsOf), ask -> Name.of(ask.caseId()), ask -> ask, alerts, then);
         }
 
-        /** Both kinds of question go at once, and so in one message to each node. */
         private void readAround(Runnable then) {
-            int[] left = {2};
-            Runnable afterBoth = () -> {
-                if (--left[0] == 0) {
-                    then.run();
-                }
-            };
-            askEach(
+            var afterBoth = Asking.afterBoth(then);
+            asking.each(
                     waiting().flatMap(this::accountsOf),
                     account -> account,
                     account -> new Archive.FlagsOf(account, mark.position()),
                     flags,
                     afterBoth);
-            askEach(
-                    waiting().flatMap(file -> subjectsAround(file).stream()),
-                    Thing.Actions::subject,
-                    each -> new Archive.HistoryOf(each.target(), each.subject()),
-                    histories,
-                    afterBoth);
+            var waiting = waiting().toList();
+            warnings.read(asking.reads(), waiting().map(this::scopeOf).toList(), checked.requests(), moment, found -> {
+                IntStream.range(0, found.size())
+                        .forEach(i -> around.put(waiting.get(i).position(), found.get(i)));
+                afterBoth.run();
+            });
+        }
+
+        private WarningSearch.Scope scopeOf(TransferFile file) {
+            var ids = Stream.concat(
+                    file.findings().stream().map(Finding::caseId),
+                    citationsOf(file).stream().limit(CITING_CASES_READ).map(Citation::caseId));
+            return new WarningSearch.Scope(
+                    subjectsAround(file),
+                    Stream.concat(
+                                    purpose.cases.stream(),
+                                    ids.filter(_ -> purpose.paysFindings || !file.hasStoppingFinding()))
+                            .distinct()
+                            .toList(),
+                    List.of(file.transfer().payee()));
         }
 
         private Stream<TransferFile> waiting() {
@@ -160,10 +192,7 @@ final class Standings {
 
         /** Its accounts, and its fellow legs: a note on one leg of a ring is about them all. Others' reported payments are no such legs. */
         private List<Thing.Actions> subjectsAround(TransferFile file) {
-            var legs = Stream.concat(
-                            alertsOf(file).map(ask -> get(alerts, ask)),
-                            file.weakAlerts().stream()
-                                    .filter(weak -> file.history().hasOpened(weak.number())))
+            var legs = Stream.concat(alertsOf(file).map(ask -> get(alerts, ask)), file.weakAlerts().stream())
                     .filter(alert -> alert.evidence().kind() != Reason.REPORTED)
                     .flatMap(alert -> alert.cited().stream())
                     .filter(id -> !id.equals(file.transfer().id()));
@@ -172,20 +201,6 @@ final class Standings {
                             legs.map(id -> new Thing.Actions(Action.Target.TRANSFER, id)))
                     .distinct()
                     .toList();
-        }
-
-        /** Asks about each item on the shard of a name. */
-        private <T, A> void askEach(
-                Stream<T> all,
-                Function<T, Name> home,
-                Function<T, Question<A>> question,
-                Map<T, A> into,
-                Runnable then) {
-            var items = all.distinct().toList();
-            reads.askAll(items, item -> archive.keys.shard(home.apply(item)), question, answers -> {
-                IntStream.range(0, items.size()).forEach(i -> into.put(items.get(i), answers.get(i)));
-                then.run();
-            });
         }
 
         private Standing standingOf(TransferFile file) {
@@ -197,9 +212,8 @@ final class Standings {
             var asked = checked.requests();
             var requests = asked.on(file);
             if (!file.isWaiting()) {
-                return new Standing(file, inCases, requests, List.of(), Remarks.NONE, List.of(), mark, asked.format());
+                return new Standing(file, inCases, requests, List.of(), Warnings.NONE, List.of(), mark, asked.format());
             }
-            var subjects = subjectsAround(file);
             return new Standing(
                     file,
                     inCases,
@@ -208,10 +222,7 @@ final class Standings {
                             .distinct()
                             .map(account -> get(flags, account))
                             .toList(),
-                    new Remarks(
-                            subjects.stream().map(each -> get(histories, each)).toList(),
-                            asked.on(subjects),
-                            List.copyOf(subjects)),
+                    get(around, file.position()),
                     objectionsTo(file, inCases, requests),
                     mark,
                     asked.format());
@@ -287,11 +298,13 @@ final class Standings {
                     .toList();
         }
 
+        /** Its two ends, and those of its alerts, strong or weak. */
         private Stream<Name> accountsOf(TransferFile file) {
+            var strong = file.strongFindings().stream()
+                    .map(own -> get(alerts, new Archive.AlertOf(own.caseId(), own.number())));
             return Stream.concat(
                     Stream.of(file.transfer().payer(), file.transfer().payee()),
-                    file.strongFindings().stream()
-                            .map(own -> get(alerts, new Archive.AlertOf(own.caseId(), own.number())))
+                    Stream.concat(strong, file.weakAlerts().stream())
                             .flatMap(alert -> alert.evidence().accounts().stream()));
         }
 

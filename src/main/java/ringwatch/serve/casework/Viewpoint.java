@@ -2,9 +2,11 @@ package ringwatch.serve.casework;
 
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
@@ -44,6 +46,17 @@ public record Viewpoint(
         return isBlind ? Long.MAX_VALUE : seen.position();
     }
 
+    /** Her page had these remarks too, if they were there by then. */
+    public Viewpoint alsoShown(LongStream remarks) {
+        return shown == null
+                ? this
+                : new Viewpoint(
+                        author,
+                        seen,
+                        isBlind,
+                        Stream.concat(shown.stream(), remarks.boxed()).collect(toUnmodifiableSet()));
+    }
+
     /** What she has missed, as the cause of a refusal. Warnings come first, and then the newest. */
     public Optional<String> missed(Stream<Bearing> standing, Action.Verb verb) {
         var missed = standing.filter(each -> misses(each, verb))
@@ -74,6 +87,7 @@ public record Viewpoint(
                 || hides(bearing, verb)
                 || (bearing.position() > seen.position()
                         && !bearing.by().equals(author)
-                        && (!isBlind || bearing.warning().isAgainst(verb)));
+                        && (bearing.warning().isAgainst(verb)
+                                || !(isBlind || bearing.warning() == Bearing.Warning.REPORT)));
     }
 }

@@ -61,6 +61,19 @@ public final class Reports {
         return new Event.Acted(ACTION.decode(value));
     }
 
+    /** Of all reporters, through a position. */
+    public List<Filed> newest(Name payee, long position, int limit) {
+        var found = new ArrayList<Filed>();
+        var topic = new Topic(Kind.REPORT, payee);
+        versions.scanOne(
+                keys.shard(payee),
+                new Owner.Shard(),
+                topic,
+                position,
+                (_, at, value) -> found.add(new Filed(at, ACTION.decode(value))) && found.size() < limit);
+        return found;
+    }
+
     /** Each reporter's newest in each case, through a position. */
     public Page against(Name payee, @Nullable Name from, long position, int limit) {
         var found = new ArrayList<Filed>();

@@ -92,6 +92,17 @@ final class Versions {
         }
     }
 
+    /** Visits all versions of one topic through a position, newest first. */
+    void scanOne(int shard, Owner owner, Topic topic, long through, Visitor visitor) {
+        var stem = keyOf(owner, topic);
+        facts.scan(
+                shard,
+                Table.REFERENCE,
+                stem,
+                FactKey.of(stem, ~through),
+                (key, value) -> visitor.visit(topic, ~FactKey.number(key), value));
+    }
+
     /** Looks at up to {@code limit} facts of all owners of one kind. {@code event} gives null for one that is left out. */
     EventPage page(
             int shard,

@@ -218,7 +218,7 @@ class StaleViewsIT extends CaseworkStory {
         var next = isVerdict
                 ? unaware
                 : ana.post(path + "/transfers", action("reject", unaware.ok().get("seen")));
-        next.isProblem(409, isVerdict ? "ben chose release" : "ben has since released");
+        next.isProblem(409, "ben has since released");
 
         var aware = ana.post(
                         path + "/actions",

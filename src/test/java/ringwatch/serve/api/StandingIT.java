@@ -182,15 +182,16 @@ class StandingIT extends CaseworkStory {
     }
 
     @Test
-    void aFalseAlarmPaysNothingOverANoteThatTheCasesFileDoesNotShow() throws Exception {
+    void aFalseAlarmPaysNothingOverAWarningThatTheCasesFileDoesNotShow() throws Exception {
         muleCase("HM", "h1", "10");
         var path = "/v1/cases/" + muleCase("HM", "h2", "10");
-        ben.post("/v1/accounts/PAYER-h1/actions", "{'action':'note','why':'Coerced'}")
+        approve(admin.post("/v1/flags", "{'subject':'PAYER-h1','flag':'exempt'}"));
+        admin.overwrite("/v1/flags", "{'subject':'PAYER-h1','flag':'exempt','remove':true}")
                 .ok();
         ben.post("/v1/transfers/h2/actions", "{'action':'note','why':'She confirms it'}")
                 .ok();
         var file = ana.get(path + "/file").ok();
-        assertThat(file.toString()).contains("She confirms it").doesNotContain("Coerced");
+        assertThat(file.toString()).contains("She confirms it").doesNotContain("exemption");
         var closing = action("false_alarm", file.get("seen")).replace("}", ",'resolve':true}");
 
         var first = ana.post(path + "/actions", closing).ok();

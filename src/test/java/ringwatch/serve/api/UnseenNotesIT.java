@@ -10,31 +10,25 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import ringwatch.serve.casework.CaseStanding;
 import tools.jackson.databind.JsonNode;
 
 /** No money goes, and no protection is lifted, over a note that the author's page did not have. Second approvals are off. */
 class UnseenNotesIT extends CaseworkStory {
-    @ParameterizedTest
-    @ValueSource(strings = {"seen", "read_at"})
-    void releasingAllFromTheCasesFilePassesOverANoteOnAPayer(String field) throws Exception {
-        var id = field.replace("_", "");
+    @Test
+    void releasingAllFromAPositionAlonePassesOverANoteOnAPayer() throws Exception {
+        var id = "bare";
         muleCase("M" + id, id + 1, "10");
         var path = "/v1/cases/" + muleCase("M" + id, id + 2, "10");
         note("/v1/accounts/PAYER-" + id + 1, "Coerced");
         note(path, "It may be a shop");
         var file = ana.get(path + "/file").ok();
-        assertThat(file.toString()).contains("It may be a shop").doesNotContain("Coerced");
+        assertThat(file.toString()).contains("It may be a shop", "Coerced");
 
-        var first = ana.post(path + "/transfers", action("release", file.get(field)))
+        var first = ana.post(path + "/transfers", action("release", file.get("read_at")))
                 .ok();
 
         assertThat(ids(ana.get("/v1/resolutions"))).contains(id + 2).doesNotContain(id + 1);
         assertThat(first.get("changed_since").asInt()).isEqualTo(1);
-        ana.post("/v1/transfers/" + id + "1/actions", action("release", file.get("seen")))
-                .isProblem(409, "Coerced");
         var preview = ana.get(path + "/transfers?action=release").ok();
         assertThat(preview.toString()).contains("Coerced");
         ana.post(path + "/transfers", action("release", preview.get("seen"))).ok();
@@ -45,9 +39,12 @@ class UnseenNotesIT extends CaseworkStory {
     void aPreviewVouchesOnlyForThePagesThatWereRead() throws Exception {
         var path = largeCase("v", 130);
         note("/v1/accounts/PAYER-v1", "Early");
-        note("/v1/accounts/PAYER-v130", "Late");
+        // A flag is in the standing of that one payment, and not in its case's.
+        admin.post("/v1/flags", "{'subject':'PAYER-v130','flag':'exempt'}").ok();
+        admin.overwrite("/v1/flags", "{'subject':'PAYER-v130','flag':'exempt','remove':true}")
+                .ok();
         var first = ana.get(path + "/transfers?action=release").ok();
-        assertThat(first.toString()).doesNotContain("Late");
+        assertThat(first.toString()).doesNotContain("lost its exemption");
 
         var some = ana.post(path + "/transfers", action("release", first.get("seen")))
                 .ok();
@@ -81,19 +78,19 @@ class UnseenNotesIT extends CaseworkStory {
     }
 
     @Test
-    void aFalseAlarmLeavesOpenWhatItsStandingHadNoRoomFor() throws Exception {
-        int last = CaseStanding.ENOUGH + 30;
-        var path = largeCase("h", last);
-        note("/v1/transfers/h" + last, "Do not pay");
+    void closingsWeighAllOfAVeryLargeCase() throws Exception {
+        var path = largeCase("h", 10_530);
+        var stale = ana.get(path + "/file").ok().get("seen");
+        note("/v1/transfers/h10530", "Do not pay");
+
+        ana.post(path + "/actions", action("confirm", stale)).isProblem(409, "Do not pay");
+        ana.post(path + "/actions", action("false_alarm", stale)).isProblem(409, "Do not pay");
+        ana.post("/v1/transfers/h1/actions", "{'action':'release','why':'unread'}")
+                .isProblem(409, "Do not pay");
+
         var file = ana.get(path + "/file").ok();
-        assertThat(file.toString()).doesNotContain("Do not pay");
-
-        assertThat(openAfter(path, action("false_alarm", file.get("seen")))).isEqualTo(30);
-        assertThat(openAfter(path, action("false_alarm", file.get("seen")))).isEqualTo(30);
-
-        var rest = ana.get(path + "/file").ok();
-        assertThat(rest.get("related_actions").toString()).contains("Do not pay");
-        assertThat(openAfter(path, action("false_alarm", rest.get("seen")))).isZero();
+        assertThat(file.get("related_actions").toString()).contains("Do not pay");
+        assertThat(openAfter(path, action("false_alarm", file.get("seen")))).isZero();
     }
 
     @Test
@@ -107,7 +104,9 @@ class UnseenNotesIT extends CaseworkStory {
         admin.overwrite("/v1/flags", "{'subject':'PAYER-n2','flag':'exempt'}").isProblem(409, "Watch her");
 
         assertThat(flagsOf("NOTED")).isEqualTo(tree("['mule']"));
-        admin.overwrite("/v1/flags", removal.formatted("PLAIN")).ok();
+        admin.overwrite("/v1/flags", removal.formatted("PLAIN")).isProblem(409, "Watch her");
+        muleCase("QUIET", "n3", "10");
+        admin.overwrite("/v1/flags", removal.formatted("QUIET")).ok();
         admin.overwrite("/v1/flags", removal.formatted("PAYER-n2")).ok();
         ana.post(
                         "/v1/accounts/NOTED/actions",

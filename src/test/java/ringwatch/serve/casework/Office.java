@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,6 +23,8 @@ import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Saved;
+import ringwatch.base.model.Signature;
+import ringwatch.base.model.SignedChange;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Approvals;
@@ -47,6 +50,7 @@ import ringwatch.store.MemoryDisk;
 import ringwatch.store.Transfers;
 import ringwatch.store.edges.RunEdgeStore;
 import ringwatch.store.reference.ReferenceData;
+import ringwatch.store.reference.Reports;
 
 /** All shards in one store, filled as the writer fills them and read through the codecs. */
 final class Office {
@@ -76,6 +80,7 @@ final class Office {
         readers = new Readers(keys, edges, new Kept(facts, cutoffs), () -> keys);
         var node = new OneProcessReads.Node();
         readers.serve(node);
+        readers.caseIndexes.beginAfter(0);
         new AccountLookup(keys, edges, facts).serve(node);
         reads = new OneProcessReads(List.of(node), new SplittableRandom(seed));
     }
@@ -144,7 +149,11 @@ final class Office {
     }
 
     Alert weakRing(Name leg) {
-        var alert = closeRing("A", true, leg);
+        return weakRing(leg, "A");
+    }
+
+    Alert weakRing(Name leg, String account) {
+        var alert = closeRing(account, true, leg);
         edges.announce(position, new long[0]);
         facts.write(AlertSink.factsOfWeak(keys.shard(alert.transfer()), alert));
         facts.write(Mentions.factsOf(keys, keys.shard(alert.transfer()), alert));
@@ -217,7 +226,38 @@ final class Office {
         return await(done -> readers.archive.askTransfers(
                 reads,
                 ids,
-                files -> readers.standings.readFirst(reads, files, checked(checkedThrough), moment(), done)));
+                files -> readers.standings.readFirst(
+                        reads, files, checked(checkedThrough), moment(), Standings.Purpose.PERSON, done)));
+    }
+
+    CaseStanding caseStanding(Name id) {
+        return this.<Optional<CaseStanding>>await(done -> CaseStanding.read(
+                        readers.warnings, reads, id.toString(), Optional.empty(), requests, format, moment(), done))
+                .orElseThrow();
+    }
+
+    AccountStanding accountStanding(String account) {
+        return this.<List<AccountStanding>>await(done -> AccountStanding.read(
+                        readers,
+                        reads,
+                        List.of(Name.of(account)),
+                        _ -> true,
+                        Requests.of(requests, format),
+                        moment(),
+                        done))
+                .getFirst();
+    }
+
+    /** As the log brings it to the writer and to the front loop. */
+    long save(Action action) {
+        facts.write(Indexes.factsOf(keys, ++position, action));
+        facts.write(Reports.factsOf(keys, position, action));
+        var signature = new Signature(action.by(), null, 1, null, false);
+        readers.caseIndexes.onSaved(List.of(new SignedChange(position, signature, new Event.Acted(action))));
+        if (action.target() == Action.Target.CASE) {
+            readers.onCaseChanged(action.subject().toString());
+        }
+        return position;
     }
 
     List<Ground> objectionsTo(Name id, long checkedThrough) {
@@ -228,18 +268,13 @@ final class Office {
 
     /** By someone who has seen all that came before. */
     long act(Action.Target target, Name subject, Action.Verb verb) {
-        var action = new Action(target, subject, verb, "ana", 1, "why", position, verb.closesCase() ? alerts : 0);
-        facts.write(Indexes.factsOf(keys, ++position, action));
-        if (target == Action.Target.CASE) {
-            readers.onCaseChanged(subject.toString());
-        }
-        return position;
+        return save(new Action(target, subject, verb, "ana", 1, "why", position, verb.closesCase() ? alerts : 0));
     }
 
     void reject(Name id) {
         var action = new Action(Action.Target.TRANSFER, id, Action.Verb.REJECT, "ana", 1, "why", 0, 0)
                 .forTransferAt(standing(id, position).file().position());
-        facts.write(Indexes.factsOf(keys, ++position, action));
+        save(action);
     }
 
     /** The bank rejects it, or returns all of it. */

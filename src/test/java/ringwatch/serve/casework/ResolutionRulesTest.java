@@ -197,9 +197,9 @@ class ResolutionRulesTest {
         office.reject(leg);
 
         assertThat(unresolved()).isEmpty();
-        Listing<History.Entry> news = office.await(done -> office.readers.resolutions.byColleague(
-                office.reads, ring.toString(), "ben", seen, office.position, done));
-        assertThat(news.items()).extracting(entry -> entry.action().subject()).containsExactly(leg);
+        assertThat(new Viewpoint("ben", new ReadMark(seen, office.alerts))
+                        .missed(office.caseStanding(ring).bearings(Verb.CONFIRM), Verb.CONFIRM))
+                .contains("ana has since rejected the case's transfer leg");
     }
 
     @Test

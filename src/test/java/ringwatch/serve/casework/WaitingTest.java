@@ -1,5 +1,6 @@
 package ringwatch.serve.casework;
 
+import ringwatch.base.model.Effect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -154,7 +155,7 @@ class WaitingTest {
         var id = office.timeout("north:T1");
         var wish = new Action(Action.Target.TRANSFER, id, Action.Verb.RELEASE, "north", 1, "why", 0, 0);
         BiFunction<List<Decision>, Long, Optional<Action>> release = (left, checkedThrough) ->
-                ResolutionRules.forBank(Rules.DEFAULT, left, wish, office.standing(id, checkedThrough));
+                ResolutionRules.forBank(Rules.DEFAULT, Rules.DEFAULT, left, wish, office.standing(id, checkedThrough));
         var both = List.of(Decision.HOLD, Decision.REVIEW);
 
         assertThat(release.apply(both, 0L)).isEmpty();
@@ -162,6 +163,14 @@ class WaitingTest {
         office.alert(id, Reason.RING, "A", 1);
         assertThat(release.apply(List.of(Decision.REVIEW), office.position)).isEmpty();
         assertThat(release.apply(both, office.position)).isPresent();
+
+        var milder = Rules.DEFAULT.with(Reason.RING, Effect.REVIEW);
+        var standing = office.standing(id, office.position);
+        assertThat(ResolutionRules.forBank(milder, Rules.DEFAULT, List.of(Decision.REVIEW), wish, standing))
+                .as("the rules of its row would have held it")
+                .isEmpty();
+        assertThat(ResolutionRules.forBank(Rules.DEFAULT, milder, List.of(Decision.REVIEW), wish, standing))
+                .isPresent();
     }
 
     private static List<String> all(Office office, String bank, long oldThrough, int limit) {

@@ -1,0 +1,256 @@
+package ringwatch.serve.casework;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import ringwatch.base.model.Action;
+import ringwatch.base.model.Alert;
+import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition.Thing;
+import ringwatch.base.wire.WireId;
+import ringwatch.cluster.reads.Answers;
+import ringwatch.cluster.reads.Question;
+import ringwatch.cluster.reads.Reads;
+import ringwatch.pipeline.sink.AlertSink;
+import ringwatch.serve.query.Inquiries.Moment;
+import ringwatch.store.reference.Reports;
+
+/** The one way to the {@link Warnings} of any transfer, case or account. Owned by the query loop. */
+final class WarningSearch {
+    /** It holds no more alerts than these at a time, however large the cases are. */
+    private static final int ALERTS_PER_ROUND = 512;
+
+    private static final int CASES_PER_ROUND = 128;
+
+    /** If any report is news to somebody, so is one of the newest. */
+    private static final int NEWEST_REPORTS = 16;
+
+    /**
+     * What something's warnings are about.
+     *
+     * @param subjects those next to it
+     * @param cases those that it is part of
+     * @param payees the accounts whose reports concern it
+     */
+    record Scope(List<Thing.Actions> subjects, List<String> cases, List<Name> payees) {}
+
+    /** Nodes know it from format 7 on. Before, only the reports in a scope's cases are found. */
+    @WireId(782)
+    record ReportsAgainst(Name payee, long position) implements Question.Query<Reports.Page> {}
+
+    private final Archive archive;
+    private final CaseIndexes indexes;
+
+    WarningSearch(Archive archive, CaseIndexes indexes) {
+        this.archive = archive;
+        this.indexes = indexes;
+    }
+
+    void serve(Answers answers) {
+        var reports = new Reports(archive.keys, archive.facts);
+        answers.serve(
+                ReportsAgainst.class,
+                Reports.Page.class,
+                (_, ask) -> new Reports.Page(reports.newest(ask.payee, ask.position, NEWEST_REPORTS), null));
+    }
+
+    /** Gives one for each scope. A case that has no alert is left out. */
+    void read(Reads reads, List<Scope> scopes, Requests asked, Moment moment, Consumer<List<Warnings>> done) {
+        new Reading(reads, scopes, asked, moment, done).begin();
+    }
+
+    private final class Reading {
+        private final Reads reads;
+        private final Asking asking;
+        private final List<Scope> scopes;
+        private final Requests asked;
+        private final Moment moment;
+        private final Consumer<List<Warnings>> done;
+        private final Queue<String> behind = new ArrayDeque<>();
+        private final Map<String, CaseIndex> indexed = new LinkedHashMap<>();
+        private final Map<String, CaseState> states = new HashMap<>();
+        private final Map<String, CaseIndex.Found> found = new LinkedHashMap<>();
+        private final Map<String, CaseWarnings> cases = new HashMap<>();
+        private final Map<Thing.Actions, History> histories = new HashMap<>();
+        private final Map<Name, Reports.Page> reports = new LinkedHashMap<>();
+
+        Reading(Reads reads, List<Scope> scopes, Requests asked, Moment moment, Consumer<List<Warnings>> done) {
+            this.reads = reads;
+            this.asking = new Asking(archive.keys, reads);
+            this.scopes = scopes;
+            this.asked = asked;
+            this.moment = moment;
+            this.done = done;
+        }
+
+        void begin() {
+            scopes.forEach(scope ->
+                    scope.cases.forEach(id -> indexed.computeIfAbsent(id, _ -> indexes.of(id, moment))));
+            behind.addAll(indexed.keySet());
+            readAlerts();
+        }
+
+        /** Those that the indexes lack, a round at a time. */
+        private void readAlerts() {
+            if (behind.isEmpty()) {
+                readRemarks();
+                return;
+            }
+            var ids = Stream.generate(behind::remove)
+                    .limit(Math.min(behind.size(), CASES_PER_ROUND))
+                    .toList();
+            reads.<String, CaseFile.Page>askAll(
+                    ids,
+                    id -> AlertSink.shardOf(archive.keys, id),
+                    id -> new CaseFile.PageOf(id, index(id).through(), moment.alerts(), ALERTS_PER_ROUND / ids.size()),
+                    pages -> Exhibits.askCited(
+                            archive,
+                            reads,
+                            pages.stream()
+                                    .flatMap(page -> page.alerts().stream())
+                                    .toList(),
+                            kept -> readAccounts(pages, kept)));
+        }
+
+        private void readAccounts(List<CaseFile.Page> pages, Exhibits.Kept kept) {
+            var ofAccounts = new HashMap<Thing.Actions, History>();
+            asking.histories(pages.stream().flatMap(page -> accountsIn(page, kept)), ofAccounts, () -> {
+                pages.forEach(page -> enter(page, kept, ofAccounts));
+                readAlerts();
+            });
+        }
+
+        private void enter(CaseFile.Page page, Exhibits.Kept kept, Map<Thing.Actions, History> ofAccounts) {
+            var id = page.state().id();
+            var index = index(id);
+            page.alerts()
+                    .forEach(alert -> index.add(alert, filesOf(alert, kept), moment.lastPosition(), asked.format()));
+            accountsIn(page, kept).forEach(account -> index.add(requireNonNull(ofAccounts.get(account))));
+            if (!indexes.catchUp(index, moment)) {
+                indexed.put(id, new CaseIndex(id, moment.lastPosition()));
+                behind.add(id);
+                return;
+            }
+            indexes.keep(id, index, page.more());
+            if (page.more()) {
+                behind.add(id);
+            } else if (page.state().alerts() > 0) {
+                states.put(id, page.state());
+                found.put(id, index.found(moment.cutoff().alerts()));
+            }
+        }
+
+        private void readRemarks() {
+            var afterBoth = Asking.afterBoth(this::readVerdicts);
+            asking.histories(
+                    Stream.concat(
+                            scopes.stream().flatMap(scope -> scope.subjects.stream()),
+                            found.values().stream()
+                                    .flatMap(each -> each.remarked().stream())
+                                    .map(CaseIndex.Member::subject)),
+                    histories,
+                    afterBoth);
+            asking.each(
+                    scopes.stream().filter(_ -> asked.format() >= 7).flatMap(this::payeesOf),
+                    payee -> payee,
+                    payee -> new ReportsAgainst(payee, moment.lastPosition()),
+                    reports,
+                    afterBoth);
+        }
+
+        private void readVerdicts() {
+            asking.histories(
+                    reports.values().stream()
+                            .flatMap(page -> page.reports().stream())
+                            .flatMap(filed -> casesOf(filed.report())),
+                    histories,
+                    this::sumUp);
+        }
+
+        private void sumUp() {
+            found.forEach((id, some) -> cases.put(
+                    id,
+                    CaseWarnings.of(
+                            requireNonNull(states.get(id)),
+                            index(id),
+                            some,
+                            some.remarked().stream()
+                                    .map(member -> history(member.subject()))
+                                    .toList())));
+            done.accept(scopes.stream().map(this::warningsOf).toList());
+        }
+
+        private Warnings warningsOf(Scope scope) {
+            var own = scope.cases.stream().filter(cases::containsKey).toList();
+            var standing = payeesOf(scope)
+                    .flatMap(payee -> Stream.ofNullable(reports.get(payee)))
+                    .flatMap(page -> page.reports().stream())
+                    .filter(filed -> casesOf(filed.report())
+                            .allMatch(inCase -> history(inCase).falseAlarmAt() < filed.position()))
+                    .toList();
+            // What was said in the case of a report is said of its payee.
+            var subjects = Stream.concat(
+                            scope.subjects.stream(),
+                            standing.stream()
+                                    .map(filed -> filed.report().caseId())
+                                    .filter(id -> !own.contains(id))
+                                    .map(WarningSearch::onCase))
+                    .distinct()
+                    .toList();
+            var things = new ArrayList<Thing>(subjects);
+            own.stream()
+                    .filter(_ -> asked.format() >= 7)
+                    .forEach(id -> things.addAll(List.of(onCase(id), index(id).remarks())));
+            return new Warnings(
+                    subjects.stream().map(this::history).toList(),
+                    asked.on(subjects),
+                    own.stream().map(id -> requireNonNull(cases.get(id))).toList(),
+                    standing.stream()
+                            .map(filed -> new History.Entry(filed.position(), filed.action(), true))
+                            .toList(),
+                    things);
+        }
+
+        private Stream<Name> payeesOf(Scope scope) {
+            return Stream.concat(scope.payees.stream(), scope.cases.stream().flatMap(id -> index(id).payee().stream()))
+                    .distinct();
+        }
+
+        private CaseIndex index(String id) {
+            return requireNonNull(indexed.get(id));
+        }
+
+        private History history(Thing.Actions subject) {
+            return requireNonNull(histories.get(subject));
+        }
+    }
+
+    private static Stream<Thing.Actions> accountsIn(CaseFile.Page page, Exhibits.Kept kept) {
+        return page.alerts().stream()
+                .flatMap(alert -> CaseIndex.subjectsOf(alert, filesOf(alert, kept)).stream())
+                .filter(subject -> subject.target() == Action.Target.ACCOUNT)
+                .distinct();
+    }
+
+    private static List<TransferFile> filesOf(Alert alert, Exhibits.Kept kept) {
+        return kept.of(alert, alert.cited()).toList();
+    }
+
+    /** Those whose false alarms end it. */
+    static Stream<Thing.Actions> casesOf(Action.Report report) {
+        return Stream.of(report.caseId(), Alert.caseOfReportsAgainst(report.payee()))
+                .map(WarningSearch::onCase);
+    }
+
+    static Thing.Actions onCase(String id) {
+        return new Thing.Actions(Action.Target.CASE, Name.of(id));
+    }
+}
