@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.OutcomeRequest.Fate;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.RepeatedReport;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.query.Read;
 
@@ -29,6 +31,7 @@ import ringwatch.serve.query.Read;
  * banks that the alert is to tell. Tracing its money can outlast any precondition, so that is done between two reads, a few at a time.
  */
 final class FraudReports {
+    private static final int CASES_AT_ONCE = 256;
     private static final int TRACES_AT_ONCE = 8;
     private static final int MOST_UNSAVED_TRACES = 64;
 
@@ -41,13 +44,18 @@ final class FraudReports {
 
     private final Map<Long, List<Alert.Arrival>> traced = new HashMap<>();
 
+    /** For the cases that judge a report which is sent again. They are read between two parts too. */
+    private final Set<Precondition.Thing.Actions> unread = new LinkedHashSet<>();
+
+    private final Map<Precondition.Thing.Actions, List<Long>> falseAlarms = new HashMap<>();
+
     FraudReports(Service service, Grant sender, Executor executor) {
         this.service = service;
         this.sender = sender;
         this.executor = executor;
     }
 
-    /** Adds what it saves to a batch. Empty if its money must be traced first. No alert may be ahead of its transfer's notice or row. */
+    /** Adds what it saves to a batch. Empty if its money must be traced first, or its verdicts read. No alert may be ahead of its transfer's notice or row. */
     Optional<Fate> judge(
             TransferFile file, String why, long announcedThrough, List<Event> events, Set<Precondition.Thing> reads) {
         var id = file.transfer().id();
@@ -63,30 +71,42 @@ final class FraudReports {
             return Optional.empty();
         }
         boolean gathers = service.rules().reasonRules().isOnForAny(Reason.REPORTED);
-        var alert = Alert.ofReport(file.transfer(), file.position(), gathers);
+        var raised = Alert.ofReport(file.transfer(), file.position(), gathers);
+        var alert = service.format() >= 7 ? raised.apartFromNamesakes() : raised;
         var caseId = earlier.orElseGet(alert::caseId);
         var report = new Action.Report(file.transfer().payee(), caseId, sender.role() == Grant.Role.BANK);
-        if ((earlier.isEmpty() || !hasReported(file, report))
-                && reads.add(new Precondition.Thing.Actions(Action.Target.TRANSFER, id))) {
-            reads.add(new Precondition.Thing.TransferRecord(file.position()));
-            var action = Action.reporting(file.transfer(), file.position(), sender.name(), service.nowMicros(), why);
-            events.add(new Event.Acted(action.counting(report, earlier.isEmpty() ? alert.with(arrivals) : null)));
+        // Another's report of the same transfer raises no second alert, but it can weigh more than the first.
+        var hers = RepeatedReport.earlierBy(sender.name(), report.isOfBank(), file);
+        var repeated = new RepeatedReport(true, Optional.of(new RepeatedReport.Copy(why, 0)));
+        if (earlier.isPresent() && !hers.isEmpty()) {
+            var cases = RepeatedReport.casesOf(report);
+            if (!falseAlarms.keySet().containsAll(cases)) {
+                unread.addAll(cases);
+                return Optional.empty();
+            }
+            var verdicts = cases.stream().flatMap(each -> falseAlarms.getOrDefault(each, List.of()).stream());
+            repeated = RepeatedReport.of(why, hers, verdicts.toList());
         }
-        return Optional.of(new Fate.Reported(id, caseId));
+        var copy = repeated.toSave().orElse(null);
+        if (copy != null && copy.firstAt() > 0 && service.format() < 7) {
+            return Optional.of(new Fate.Refused(
+                    "a report from before 0.4.0 keeps its verdict only if it is sent again after `upgrade --finish`"));
+        } else if (copy != null && reads.add(new Precondition.Thing.Actions(Action.Target.TRANSFER, id))) {
+            reads.add(new Precondition.Thing.TransferRecord(file.position()));
+            var action =
+                    Action.reporting(file.transfer(), file.position(), sender.name(), service.nowMicros(), copy.why());
+            events.add(new Event.Acted(action.counting(
+                    new Action.Report(report.payee(), caseId, report.isOfBank(), copy.firstAt()),
+                    earlier.isEmpty() ? alert.with(arrivals) : null)));
+        } else if (copy != null) {
+            return Optional.empty(); // The next part finds the earlier line's report saved.
+        }
+        return Optional.of(new Fate.Reported(id, caseId, repeated.stands()));
     }
 
-    /** Another's report of the same transfer raises no second alert, but it can weigh more than the first. */
-    private boolean hasReported(TransferFile file, Action.Report report) {
-        return file.history().entries().stream()
-                .map(History.Entry::action)
-                .anyMatch(action -> report.equals(action.report())
-                        && action.transferPosition() == file.position()
-                        && action.by().equals(sender.name()));
-    }
-
-    /** So many are to be traced next. */
+    /** So many wait for what is read next. */
     int untraced() {
-        return untraced.size();
+        return untraced.size() + unread.size();
     }
 
     void onSaved(List<Event> events) {
@@ -97,10 +117,28 @@ final class FraudReports {
         }
     }
 
-    /** Traces those that the last lines lacked, and tells whether it could. */
+    private CompletableFuture<Boolean> readVerdicts() {
+        var cases = unread.stream().limit(CASES_AT_ONCE).toList();
+        return service.casework()
+                .histories(cases)
+                .thenComposeAsync(
+                        read -> {
+                            if (!(read instanceof Read.Found<List<History>>(var histories))) {
+                                return completedFuture(false);
+                            }
+                            for (int i = 0; i < cases.size(); i++) {
+                                falseAlarms.put(cases.get(i), RepeatedReport.falseAlarmsIn(histories.get(i)));
+                                unread.remove(cases.get(i));
+                            }
+                            return trace();
+                        },
+                        executor);
+    }
+
+    /** Reads and traces what the last lines lacked, and tells whether it could. */
     CompletableFuture<Boolean> trace() {
         if (untraced.isEmpty()) {
-            return completedFuture(true);
+            return unread.isEmpty() ? completedFuture(true) : readVerdicts();
         }
         var traces = new HashMap<Long, CompletableFuture<Read<List<Alert.Arrival>>>>();
         Stream.generate(untraced::pollFirstEntry)

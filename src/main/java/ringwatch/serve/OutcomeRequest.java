@@ -75,8 +75,8 @@ public final class OutcomeRequest {
         /** It waits for a second approval. */
         record Requested(ApprovalRequest request) implements Fate {}
 
-        /** By this line, or by an earlier one. */
-        record Reported(Name transfer, String caseId) implements Fate {}
+        /** By this line, or by an earlier one, which a false alarm may have ended. */
+        record Reported(Name transfer, String caseId, boolean stands) implements Fate {}
 
         record Found(Name transfer) implements Fate {}
 

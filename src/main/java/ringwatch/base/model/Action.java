@@ -43,8 +43,25 @@ public record Action(
     /** An objection, as it is told from all others. */
     public record Overruled(Ground ground, String subject, long position) {}
 
-    /** What {@link Reason#REPORTED} needs to know of a report: whom it is against, which case has it, and whether a bank's token made it. */
-    public record Report(Name payee, String caseId, boolean isOfBank) {}
+    /**
+     * What {@link Reason#REPORTED} needs to know of a report: whom it is against, which case has it, and whether a bank's token made it.
+     *
+     * @param firstAt the position of the report from before format 6 that this repeats, or 0
+     */
+    public record Report(
+            Name payee,
+            String caseId,
+            boolean isOfBank,
+            @Since(7) long firstAt) {
+        public Report(Name payee, String caseId, boolean isOfBank) {
+            this(payee, caseId, isOfBank, 0);
+        }
+
+        /** Every verdict above this judges it, if it was saved at that position. */
+        public long judgedFrom(long position) {
+            return firstAt == 0 ? position : firstAt;
+        }
+    }
 
     /** What a subject is. The order is part of the stored format. */
     public enum Target {
@@ -87,7 +104,7 @@ public record Action(
         OPEN_CASE,
         @Since(4)
         REPORT,
-        /** A request to release the transfer. Only the answer to that request saves it, as it does a withdrawal. */
+        /** A request to release the transfer, or from format 7 on to lift the account's protection. Only the answer to that request saves it, as it does a withdrawal. */
         @Since(6)
         DECLINE,
         @Since(6)

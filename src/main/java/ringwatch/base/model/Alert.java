@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param position the transfer's, as is {@code amountMinor}
  * @param ofPayee it is a report that joins its payee's case, and opens none of its own
  * @param watched it is strong, but the rules only watched its reason
+ * @param ofPosition it is a report with a case of its own, which a later transfer with the same id does not share
  * @param arrivals of a report, as its money was traced when it was made
  */
 public record Alert(
@@ -26,11 +27,38 @@ public record Alert(
         long madeAtMicros,
         @Since(6) boolean ofPayee,
         @Since(6) boolean watched,
-        @Since(6) List<Arrival> arrivals) {
+        @Since(6) List<Arrival> arrivals,
+        @Since(7) boolean ofPosition) {
     private static final int CASE_ID_BYTES = 16;
 
     /** A payment that brought traced money to an account where some rests, and that account's bank. */
     public record Arrival(String bank, Name account, long amountMinor, long timeMicros) {}
+
+    /** As before format 7. */
+    public Alert(
+            long number,
+            Name transfer,
+            long position,
+            long amountMinor,
+            Evidence evidence,
+            long announcedThrough,
+            long madeAtMicros,
+            boolean ofPayee,
+            boolean watched,
+            List<Arrival> arrivals) {
+        this(
+                number,
+                transfer,
+                position,
+                amountMinor,
+                evidence,
+                announcedThrough,
+                madeAtMicros,
+                ofPayee,
+                watched,
+                arrivals,
+                false);
+    }
 
     /** As before format 6. */
     public Alert(
@@ -65,6 +93,22 @@ public record Alert(
         return new Alert(0, transfer.id(), position, transfer.amountMinor(), evidence, 0, 0, ofPayee, false, List.of());
     }
 
+    /** Of a report, from format 7 on. */
+    public Alert apartFromNamesakes() {
+        return new Alert(
+                number,
+                transfer,
+                position,
+                amountMinor,
+                evidence,
+                announcedThrough,
+                madeAtMicros,
+                ofPayee,
+                watched,
+                arrivals,
+                !ofPayee);
+    }
+
     public Alert with(List<Arrival> traced) {
         return new Alert(
                 number,
@@ -76,12 +120,23 @@ public record Alert(
                 madeAtMicros,
                 ofPayee,
                 watched,
-                traced);
+                traced,
+                ofPosition);
     }
 
     public Alert raisedAs(long place, long announced, long atMicros) {
         return new Alert(
-                place, transfer, position, amountMinor, evidence, announced, atMicros, ofPayee, watched, arrivals);
+                place,
+                transfer,
+                position,
+                amountMinor,
+                evidence,
+                announced,
+                atMicros,
+                ofPayee,
+                watched,
+                arrivals,
+                ofPosition);
     }
 
     public String id() {
@@ -97,6 +152,9 @@ public record Alert(
 
     /** Follows from this alert alone, so that a replay cannot open a second case. A weak alert opens none. */
     public String caseId() {
+        if (ofPosition) {
+            return Reason.CaseKind.REPORT.idPrefix() + digest(List.of(transfer, Name.of("at " + position)));
+        }
         return ofPayee ? caseOfReportsAgainst(evidence.accounts().getLast()) : caseIdOf(evidence);
     }
 

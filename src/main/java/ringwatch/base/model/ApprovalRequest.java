@@ -80,9 +80,10 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
                 : Optional.of("your role has no right to this change");
     }
 
-    /** What an answer saves, as one batch. A no to a release stays on its transfer's record, since the ledger forgets requests. */
+    /** What an answer saves, as one batch. A no stays on the record of its transfer or account, since the ledger forgets requests. */
     public List<Event> answeredBy(String name, boolean approves, long atMicros, int format) {
         var events = new ArrayList<Event>();
+        var verb = signature.isBy(name) ? Action.Verb.WITHDRAW : Action.Verb.DECLINE;
         if (approves && change instanceof Event.Acted(var action)) {
             events.add(new Event.Acted(action.withApproval(name, atMicros)));
             action.flag().ifPresent(events::add);
@@ -91,9 +92,13 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
         } else if (keepsRefusals(format)
                 && change instanceof Event.Acted(var action)
                 && action.verb() == Action.Verb.RELEASE) {
-            var verb = signature.isBy(name) ? Action.Verb.WITHDRAW : Action.Verb.DECLINE;
             events.add(new Event.Acted(new Action(action.target(), action.subject(), verb, name, atMicros, "", 0, 0)
                     .forTransferAt(action.transferPosition())));
+        } else if (format >= 7) {
+            subject()
+                    .filter(on -> on.target() == Action.Target.ACCOUNT)
+                    .ifPresent(on -> events.add(
+                            new Event.Acted(new Action(on.target(), on.subject(), verb, name, atMicros, "", 0, 0))));
         }
         events.add(new Event.Answered(
                 id, approves, name, atMicros, !approves && keepsRefusals(format) && signature.isBy(name)));

@@ -30,6 +30,7 @@ import ringwatch.serve.casework.Standing;
 import ringwatch.serve.casework.StrengthSentence;
 import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.casework.TransferFile;
+import ringwatch.serve.casework.Warnings;
 import tools.jackson.core.JsonGenerator;
 
 /** How casework looks as JSON. */
@@ -179,7 +180,7 @@ record CaseViews(Service service, Currency currency) {
         return call.read(service.casework().accountStanding(account), standing -> json -> {
             Seen.of(standing.read()).asMember(call).write(json);
             Json.objects(json, "actions", standing.history().entries(), CaseViews::action);
-            related(standing.around().actions(), standing.requests()).write(json);
+            related(standing.around(), standing.requests()).write(json);
         });
     }
 
@@ -207,7 +208,7 @@ record CaseViews(Service service, Currency currency) {
                     standing.requests().stream().filter(entry -> !Standing.isForRelease(entry)),
                     standing.around().requests().stream());
             Json.objects(json, "requests", releases.toList(), new ChangeViews(currency)::entry);
-            related(standing.around().actions(), others.toList()).write(json);
+            related(standing.around(), others.toList()).write(json);
         };
     }
 
@@ -219,9 +220,10 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
-    private Json.Members related(List<History.Entry> actions, List<Approvals.Entry> requests) {
+    private Json.Members related(Warnings around, List<Approvals.Entry> requests) {
         return json -> {
-            Json.objects(json, "related_actions", actions, CaseViews::actionWithSubject);
+            Json.objects(json, "related_actions", around.actions(), CaseViews::actionWithSubject);
+            json.writeBooleanProperty("related_complete", around.isWhole());
             Json.objects(json, "related_requests", requests, new ChangeViews(currency)::entry);
         };
     }
@@ -277,7 +279,7 @@ record CaseViews(Service service, Currency currency) {
                             .orElse(0L));
             json.writeNumberProperty("closed_through", file.state().closedThrough());
             Json.objects(json, "actions", file.state().history().entries(), CaseViews::action);
-            related(around.actions(), around.requests()).write(json);
+            related(around, around.requests()).write(json);
             Json.objects(json, "alerts", file.exhibits(), this::exhibit);
             json.writeStringProperty("next", file.next() == 0 ? null : Long.toString(file.next()));
         };

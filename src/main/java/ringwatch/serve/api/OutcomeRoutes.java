@@ -194,10 +194,13 @@ final class OutcomeRoutes {
                         },
                         true);
             case Fate.Requested(var request) -> new ChangeViews(currency).accepted(request);
-            case Fate.Reported(var id, var caseId) ->
+            case Fate.Reported(var id, var caseId, boolean stands) ->
                 new Answer(200, json -> {
                     json.writeStringProperty("transfer", shown.apply(id));
                     json.writeStringProperty("case", caseId);
+                    if (!stands) {
+                        json.writeBooleanProperty("stands", false);
+                    }
                 });
             case Fate.Found(var id) ->
                 new Answer(200, json -> {

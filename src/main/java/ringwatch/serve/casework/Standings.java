@@ -268,7 +268,7 @@ final class Standings {
                         Ground.OPEN_CASE, "", 0, "the retention may have forgotten a case that cites it"));
             }
             addFlags(file, objections);
-            requests.forEach(entry -> addWaitingUndoing(entry, objections));
+            requests.forEach(entry -> addWaitingUndoing(file, entry, objections));
             if (checked.mayGainAlerts(file)) {
                 objections.add(
                         new Objection(Ground.STILL_CHECKING, "", file.position(), "its check has not ended yet"));
@@ -344,10 +344,10 @@ final class Standings {
     }
 
     /** Once it is approved, the transfer waits no longer. */
-    private static void addWaitingUndoing(Approvals.Entry entry, List<Objection> objections) {
+    private static void addWaitingUndoing(TransferFile file, Approvals.Entry entry, List<Objection> objections) {
         if (entry.status() == Approvals.Status.WAITING
                 && entry.request().change().event() instanceof Event.OutcomeTold(var outcome)
-                && outcome.undoes()) {
+                && file.wouldBeUndoneBy(outcome)) {
             var how = outcome.kind() == PaymentOutcome.Kind.REJECTED ? "rejected" : "returned in full";
             var text = outcome.by() + " has reported it as " + how + ", which waits for a second approval";
             objections.add(new Objection(

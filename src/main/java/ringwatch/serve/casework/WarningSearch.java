@@ -194,7 +194,7 @@ final class WarningSearch {
                     .flatMap(payee -> Stream.ofNullable(reports.get(payee)))
                     .flatMap(page -> page.reports().stream())
                     .filter(filed -> casesOf(filed.report())
-                            .allMatch(inCase -> history(inCase).falseAlarmAt() < filed.position()))
+                            .allMatch(inCase -> history(inCase).falseAlarmAt() < filed.judgedFrom()))
                     .toList();
             // What was said in the case of a report is said of its payee.
             var subjects = Stream.concat(

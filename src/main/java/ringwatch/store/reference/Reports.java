@@ -26,6 +26,10 @@ public final class Reports {
         public Action.Report report() {
             return Objects.requireNonNull(action.report());
         }
+
+        public long judgedFrom() {
+            return report().judgedFrom(position);
+        }
     }
 
     /** The next page starts at {@code next}, if there is one. */

@@ -60,7 +60,8 @@ final class Reports {
     private boolean wasClosedAs(Action.Verb verdict, Report report, long position) {
         return Stream.of(report.about.caseId(), Alert.caseOfReportsAgainst(report.about.payee()))
                 .flatMap(caseId -> closings(caseId, position))
-                .anyMatch(closing -> closing.action.verb() == verdict && closing.position > report.position);
+                .anyMatch(closing -> closing.action.verb() == verdict
+                        && closing.position > report.about.judgedFrom(report.position));
     }
 
     /** Those that no reopening has undone. */

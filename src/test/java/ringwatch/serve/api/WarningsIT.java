@@ -150,6 +150,21 @@ class WarningsIT extends CaseworkStory {
         ana.post(path + "/actions", action("confirm", seenOf(path))).ok();
     }
 
+    @Test
+    void aDismissedReportSaysSoWhenItIsSentAgainAndCountsAnewWithAnotherReason() {
+        var path = reportedCase("R10");
+        var report = "/v1/transfers/north:first-R10/report";
+        ana.post(path + "/actions", action("false_alarm", seenOf(path))).ok();
+
+        assertThat(ben.post(report, "{'why':'A scam'}").ok().get("stands").asBoolean())
+                .isFalse();
+        assertThat(north.submit(transfer("j1", "CY10", "R10", "10")).ok().get("reasons"))
+                .isEmpty();
+
+        assertThat(ben.post(report, "{'why':'Proof'}").ok().has("stands")).isFalse();
+        assertThat(north.submit(transfer("j2", "CY10", "R10", "10")).body()).contains("review");
+    }
+
     private static String closing(String verb, JsonNode seen, String more) {
         return "{'action':'%s','why':'a reason','resolve':true,'seen':%s%s}".formatted(verb, seen, more);
     }

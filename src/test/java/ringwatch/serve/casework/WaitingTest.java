@@ -1,6 +1,5 @@
 package ringwatch.serve.casework;
 
-import ringwatch.base.model.Effect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Decision;
+import ringwatch.base.model.Effect;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;

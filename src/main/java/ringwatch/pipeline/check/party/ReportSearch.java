@@ -111,7 +111,7 @@ final class ReportSearch {
                 return;
             }
             listed.page.reports().stream()
-                    .filter(filed -> filed.position() > ofPayee.falseAlarmAt)
+                    .filter(filed -> filed.judgedFrom() > ofPayee.falseAlarmAt)
                     .forEach(filed -> agenda.add(() -> judge(filed, listed.bank)));
             if (listed.page.next() != null) {
                 agenda.add(() -> list(listed.page.next(), through));
@@ -124,18 +124,20 @@ final class ReportSearch {
         if (caseId.equals(payeesCase)) {
             weigh(filed, ofPayee, payeesBank);
         } else {
-            agenda.ask(
-                    keys.shard(Name.of(caseId)),
-                    new VerdictsOn(caseId, subject.position()),
-                    own -> weigh(filed, own.and(ofPayee), payeesBank));
+            agenda.ask(keys.shard(Name.of(caseId)), new VerdictsOn(caseId, subject.position()), own -> {
+                if (own.confirmedAt > own.falseAlarmAt && own.confirmedAt < filed.judgedFrom()) {
+                    agenda.defer(() -> list(null, own.confirmedAt));
+                }
+                weigh(filed, own.and(ofPayee), payeesBank);
+            });
         }
     }
 
     private void weigh(Filed filed, Verdicts verdicts, @Nullable String payeesBank) {
         var by = filed.action().by();
-        if (filed.position() < verdicts.falseAlarmAt) {
+        if (filed.judgedFrom() < verdicts.falseAlarmAt) {
             return;
-        } else if (!filed.report().isOfBank() || by.equals(payeesBank) || filed.position() < verdicts.confirmedAt) {
+        } else if (!filed.report().isOfBank() || by.equals(payeesBank) || filed.judgedFrom() < verdicts.confirmedAt) {
             finish(Stream.of(filed));
         } else if (ofOneBank == null) {
             ofOneBank = filed;
