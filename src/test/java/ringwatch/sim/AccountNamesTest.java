@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -177,7 +178,8 @@ class AccountNamesTest {
         var cluster = SimulatedCluster.inFormat(5, 1);
         var first = toAccount("A", "A1", "North").replace(BIC, BIC + sortCode("1"));
         var second = toAccount("B", "A1", "North").replace(BIC, BIC + sortCode("2"));
-        assertThat(send(cluster, first, second)).containsExactly("Decided", "Decided");
+        var asThen = transfers(document("M", first, second)).stream().map(EarlierTransfers::inFormat5);
+        assertThat(send("hub", cluster, asThen.toList())).containsExactly("Decided", "Decided");
 
         cluster.ask(node -> node.controls().raiseFormat());
         cluster.runFor(ofSeconds(3));

@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.model.Reason;
 import ringwatch.base.wire.Formats;
 
@@ -54,10 +52,9 @@ class LostSitesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, DOWN", "5, FROZEN", "5, CUT_OFF", "5, OLD_DISK", "6, DOWN", "6, FROZEN", "6, CUT_OFF", "6, OLD_DISK"
-    })
-    void aLeaderThatMissedTheSitesReturnGivesNoThirdSeat(int format, Absence absence) {
-        start(format);
+    @EnumSource
+    void aLeaderThatMissedTheSitesReturnGivesNoThirdSeat(Absence absence) {
+        start(6);
         var cures = siteC.stream().map(hub.faults::kill).toList();
         operator.declareLost(siteC, rest);
         hub.runFor(ofSeconds(8));
@@ -97,10 +94,9 @@ class LostSitesTest {
     }
 
     /** The upgrade cannot be finished before that, since every node must answer. */
-    @ParameterizedTest
-    @ValueSource(ints = {5, 6})
-    void aLostSiteCanBeRemoved(int format) {
-        start(format);
+    @Test
+    void aLostSiteCanBeRemoved() {
+        start(6);
         var ring = hub.openRing(4);
         siteC.forEach(hub.faults::kill);
         operator.declareLost(siteC, rest);

@@ -141,9 +141,6 @@ class PartiesTest {
         staff.save(null, new Event.Flagged(PAYEE, Flag.EXEMPT_ACCOUNT, false));
         Stream.of("A", "B")
                 .forEach(id -> staff.save(null, new Event.Flagged(payment(id).payer(), Flag.MULE, false)));
-        assertThat(staff.save(null, hold)).isInstanceOf(Receipt.Objected.class);
-        assertThat(staff.save(null, new Event.Flagged(PAYEE, Flag.TRUSTED, false)))
-                .isInstanceOf(Receipt.Objected.class);
         cluster.ask(node -> node.controls().raiseFormat());
         cluster.runFor(ofSeconds(1));
         assertThat(cluster.decide(cluster.leader(), payment("A")).reasons()).isEmpty();

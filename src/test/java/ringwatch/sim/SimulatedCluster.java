@@ -108,7 +108,7 @@ final class SimulatedCluster {
         start();
     }
 
-    /** As between the start of an upgrade and its finish. Format 4 is only for what it leaves behind: see {@link LogOfFormat4}. */
+    /** As between the start of an upgrade and its finish. Formats 4 and 5 are only for what they leave behind: see {@link RelabelledLog}. */
     static SimulatedCluster inFormat(int format, long seed) {
         return inFormat(format, seed, Shape.FIVE_NODES);
     }

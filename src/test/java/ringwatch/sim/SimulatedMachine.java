@@ -9,6 +9,7 @@ import ringwatch.base.loop.Loop;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.memory.HeapBudget;
 import ringwatch.base.model.Member;
+import ringwatch.base.wire.Formats;
 import ringwatch.cluster.log.ReplicatedLog;
 import ringwatch.cluster.log.RestoredLog;
 import ringwatch.cluster.mesh.Transport;
@@ -138,7 +139,8 @@ final class SimulatedMachine implements Machine, Transport {
     @Override
     public ReplicatedLog log() {
         var log = host.config.restoredFrom() == null ? host.logMember : new RestoredLog(host.logMember);
-        return host.config.firstFormat() == 4 ? LogOfFormat4.over(log) : log;
+        int first = host.config.firstFormat();
+        return first < Formats.WRITTEN.oldest() ? RelabelledLog.over(log, first) : log;
     }
 
     @Override

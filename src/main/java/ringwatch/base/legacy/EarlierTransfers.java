@@ -2,6 +2,8 @@ package ringwatch.base.legacy;
 
 import ringwatch.base.model.Fingerprint;
 import ringwatch.base.model.Match;
+import ringwatch.base.model.Numbering;
+import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 
 /**
@@ -18,6 +20,31 @@ public final class EarlierTransfers {
     private static final int FINEST_TICK_MICROS = 100;
 
     private EarlierTransfers() {}
+
+    /** Without its accounts' branches and its origin, as that format stored it. */
+    public static Transfer inFormat5(Transfer transfer) {
+        var print = transfer.print();
+        if (print.origin() == null) {
+            return transfer;
+        }
+        var read = transfer.asRead();
+        var numberings = Numbering.withoutBranches(read.numberings());
+        return transfer.with(
+                new Fingerprint(
+                        print.kind(),
+                        print.key(),
+                        print.message(),
+                        Numbering.digest(numberings),
+                        print.offsetMicros(),
+                        print.txId()),
+                new Reading(
+                        read.resendTime(),
+                        read.followsItsLike(),
+                        read.needsItsMessage(),
+                        read.misread(),
+                        read.otherIds(),
+                        numberings));
+    }
 
     public static Match match(Transfer again, Transfer first) {
         var print = again.print();

@@ -100,13 +100,6 @@ public enum Reason {
         this.caseKind = caseKind;
     }
 
-    /** Those that nodes of a format know, and that raise an alert. */
-    public static List<Reason> alertedIn(int format) {
-        return ALERTED.stream()
-                .filter(reason -> format >= 6 || !reason.canBeOff())
-                .toList();
-    }
-
     /** What it does in a new cluster. Rows that do not state their decision rest on it, so it must never change. */
     public Effect usualEffect() {
         return usualEffect;

@@ -11,7 +11,7 @@ public record Formats(int oldest, int newest) {
     public static final int NEWEST = 7;
 
     /** Those in which this release serves. It replays earlier ones, and the first entry that it writes ends them. */
-    public static final Formats WRITTEN = new Formats(5, NEWEST);
+    public static final Formats WRITTEN = new Formats(6, NEWEST);
 
     /** Throws {@link NewerFormat}, naming {@code what}, if a later release brought the format. */
     public static int requireKnown(int format, String what) {

@@ -60,9 +60,6 @@ public final class Worker {
     /** The alerts of a check that has run this long are due, even if it has no deadline, as after a restore. */
     private static final long OVERDUE_NANOS = Nanos.seconds(1);
 
-    /** The first in which a row may come before its weak alerts. */
-    private static final int ONLY_WEAK_FORMAT = 6;
-
     /** A verdict with less time left could miss its deadline while it waits for the next message to the leader. */
     private static final long HASTE_NANOS = Nanos.millis(15);
 
@@ -89,7 +86,6 @@ public final class Worker {
     @WireId(221)
     record Returned(List<Result> results, Helpers.Load load) {}
 
-    /** From {@link #ONLY_WEAK_FORMAT}. */
     @WireId(222)
     record OnlyWeak(long position, List<Reason> reasons, long workedNanos) {}
 
@@ -379,9 +375,7 @@ public final class Worker {
     private void onOnlyWeak(CheckRun run, List<Reason> reasons) {
         loop.execute(() -> {
             var weak = new OnlyWeak(run.subject.position(), reasons, loop.nowNanos() - run.begunNanos);
-            if (ledger.format() < ONLY_WEAK_FORMAT) {
-                return;
-            } else if (run.asker == mesh.self()) {
+            if (run.asker == mesh.self()) {
                 tell(weak);
             } else {
                 mesh.send(run.asker, weak, Transport.Way.AT_ONCE);

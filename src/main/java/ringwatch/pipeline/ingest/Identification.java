@@ -64,9 +64,6 @@ final class Identification {
 
     /** Takes the ticket if it has to wait. Call {@link #advance} after a request's last for now. */
     boolean holds(Ticket ticket) {
-        if (ledger.format() < 6) {
-            ticket.transfer = Inquiry.inFormat5(ticket.transfer);
-        }
         if (!Inquiry.isNeededBy(ticket.transfer) && (open.isEmpty() || !open.containsKey(ticket.submission))) {
             return false;
         }

@@ -8,11 +8,10 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import ringwatch.base.model.Fingerprint;
+import ringwatch.base.legacy.EarlierTransfers;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Numbering;
-import ringwatch.base.model.Reading;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Uuids;
 import ringwatch.cluster.ledger.Ledger;
@@ -73,31 +72,6 @@ final class Inquiry {
         this.log = log;
         this.barrier = barrier;
         this.onAnswers = onAnswers;
-    }
-
-    /** Without its accounts' branches and its origin, which nodes of that format do not read. */
-    static Transfer inFormat5(Transfer transfer) {
-        var print = transfer.print();
-        if (print.origin() == null) {
-            return transfer;
-        }
-        var read = transfer.asRead();
-        var numberings = Numbering.withoutBranches(read.numberings());
-        return transfer.with(
-                new Fingerprint(
-                        print.kind(),
-                        print.key(),
-                        print.message(),
-                        Numbering.digest(numberings),
-                        print.offsetMicros(),
-                        print.txId()),
-                new Reading(
-                        read.resendTime(),
-                        read.followsItsLike(),
-                        read.needsItsMessage(),
-                        read.misread(),
-                        read.otherIds(),
-                        numberings));
     }
 
     static boolean isNeededBy(Transfer transfer) {
@@ -260,7 +234,7 @@ final class Inquiry {
     /** It was saved before numberings or branches were kept, or before the name was given away. */
     private boolean mayHaveHadItsAccounts(StoredTransfer first, Transfer again) {
         var saved = first.payment().transfer().print();
-        var asThen = saved.origin() == null ? inFormat5(again) : again;
+        var asThen = saved.origin() == null ? EarlierTransfers.inFormat5(again) : again;
         return lookup.predatesFingerprints(first)
                 || saved.numbering() == asThen.print().numbering();
     }

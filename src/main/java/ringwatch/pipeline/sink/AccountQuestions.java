@@ -8,27 +8,15 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.store.Facts;
 import ringwatch.store.Numberings;
-import ringwatch.store.reference.ReferenceData;
-import ringwatch.store.reference.Span;
 
 /** What an account's shard is asked in order to tell which account or payment a request means. */
 public final class AccountQuestions {
     @WireId(250)
     public record NumberingOf(Name account, long position, Question.Lane lane) implements Question<NameHolder> {}
 
-    /** Only nodes of 0.2.0 ask it. */
-    @WireId(251)
-    record IsMule(Name account, long position) implements Question<Boolean> {}
-
     private AccountQuestions() {}
 
     public static void serve(Keys keys, Facts facts, Answers answers) {
-        var reference = new ReferenceData(keys, facts);
         answers.serve(NumberingOf.class, NameHolder.class, (_, q) -> Numberings.of(keys, facts, q.account, q.position));
-        answers.serve(
-                IsMule.class,
-                Boolean.class,
-                (_, q) ->
-                        reference.account(q.account, Span.at(q.position)).mule().set());
     }
 }

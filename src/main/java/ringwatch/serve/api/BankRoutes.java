@@ -44,7 +44,6 @@ final class BankRoutes {
     }
 
     private CompletionStage<Reply> waiting(Call call) {
-        Problem.requireFormat6(service.format(), "/v1/waiting");
         int limit = Paging.limit(call);
         call.reserve((long) limit * BYTES_PER_TRANSFER);
         var bank = call.bank();

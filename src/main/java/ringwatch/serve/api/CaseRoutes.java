@@ -79,10 +79,10 @@ final class CaseRoutes {
         var least = call.query("min_amount");
         var filter = new CaseQueue.Filter(
                 Choices.one("view", view, List.of(CaseQueue.View.values())),
-                Choices.some(call, "reasons", Reason.alertedIn(service.format())),
+                Choices.some(call, "reasons", Reason.ALERTED),
                 least == null ? 0 : Amounts.parse(least, currency),
                 call.caller().name(),
-                bank(call));
+                call.bank());
         return call.read(service.casework().queue(filter, start(call), limit(call, USUAL_ROWS, MAX_ROWS)), rows -> rows)
                 .thenCompose(rows -> waitingIfHoldsExpire(call, rows.items())
                         .thenApply(waiting -> Reply.ok(page(rows, row -> views.queued(row, waiting)))));
@@ -101,7 +101,7 @@ final class CaseRoutes {
         return call.read(
                         service.casework()
                                 .timeouts(
-                                        new TimeoutQueue.Filter(checks, _ -> true, bank(call), start(call)),
+                                        new TimeoutQueue.Filter(checks, _ -> true, call.bank(), start(call)),
                                         Long.MAX_VALUE,
                                         limit),
                         page -> page)
@@ -161,7 +161,7 @@ final class CaseRoutes {
     }
 
     private <T> Json.Members page(Listing<T> listing, Function<T, Json.Members> view) {
-        var next = service.format() < 6 ? null : listing.next();
+        var next = listing.next();
         return json -> {
             listing(listing, view).write(json);
             json.writeStringProperty(
@@ -175,19 +175,11 @@ final class CaseRoutes {
         if (text == null) {
             return Rank.FIRST;
         }
-        Problem.requireFormat6(service.format(), "after");
         if (!text.matches("[0-7]?[0-9a-f]{1,15}\\.[0-9a-f]{1,15}")) {
             throw Cursors.bad("after", text);
         }
         var parts = text.split("\\.", 2);
         return new Rank(Long.parseLong(parts[0], 16), Long.parseLong(parts[1], 16));
-    }
-
-    private String bank(Call call) {
-        if (!call.bank().isEmpty()) {
-            Problem.requireFormat6(service.format(), "bank");
-        }
-        return call.bank();
     }
 
     private static int limit(Call call, int usual, int most) {

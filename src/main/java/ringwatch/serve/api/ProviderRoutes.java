@@ -107,7 +107,7 @@ final class ProviderRoutes {
                         call.executor());
     }
 
-    /** Nodes of format 4 need the secret as it is. Switching off must always work. */
+    /** A secret that 0.2.0 stored may stay as it is. Switching off must always work. */
     private Provider sealed(Provider provider) {
         var key = service.folderSecrets().sealingKey();
         var secret = provider.clientSecret();

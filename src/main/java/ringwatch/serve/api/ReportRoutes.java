@@ -46,7 +46,6 @@ final class ReportRoutes {
     }
 
     private CompletionStage<Reply> total(Call call) {
-        Problem.requireFormat6(service.format(), "/v1/waiting/total");
         var all = new Sums();
         var times = new LongSummaryStatistics();
         var counted = service.casework()
@@ -70,7 +69,6 @@ final class ReportRoutes {
     }
 
     private CompletionStage<Reply> report(Call call) {
-        Problem.requireFormat6(service.format(), "/v1/report");
         // Whatever has been decided is older than this, even by a leader whose clock is a little ahead.
         long to = time(call, "to", service.nowMicros() + TimeUnit.MINUTES.toMicros(1));
         long from = time(call, "from", Math.max(0, Math.min(to, service.nowMicros()) - USUAL_SPAN_MICROS));

@@ -55,10 +55,8 @@ final class Submitters {
     void require(Call call) {
         requireToken(call);
         var caller = call.caller();
-        // Until the list can be saved, a hub that was working must go on. After a restore, the earlier folder's token
-        // is a grant.
+        // After a restore, the earlier folder's token is a grant.
         if (isSupervised(caller)
-                && service.format() >= 6
                 && !caller.name().equals(Signature.FOLDER)
                 && !listed.of(TextRules.SUBMITTERS.in(service.rules())).contains(caller.name())) {
             throw new Problem(

@@ -42,7 +42,7 @@ final class UpgradeRoutes {
     /** Every node goes on by its own file until this is saved, so it may come late, and may be tried again. */
     private CompletionStage<?> saveFieldNames(Call call) {
         var names = service.fieldNames();
-        if (names.position() > 0 || !names.fromFile() || service.format() < 6) {
+        if (names.position() > 0 || !names.fromFile()) {
             return CompletableFuture.completedFuture(true);
         }
         var change = new Event.RulesChanged(Rules.DEFAULT.with(List.of(names)), List.of());

@@ -17,7 +17,7 @@ import ringwatch.tools.command.Failure;
  * key, and none is made but by a command that says so.
  */
 public record Keying(ClusterFolder folder) {
-    /** Until then the cluster may go back to a release that reads only plain files. */
+    /** A cluster that was made in an earlier one gets its key from {@code upgrade --finish}. */
     private static final int FIRST_FORMAT = 6;
 
     /** A new key, and whether its file has the one before it too. */
@@ -28,14 +28,15 @@ public record Keying(ClusterFolder folder) {
                 + ". Keep a copy of it away from the cluster, and away from the backups.";
     }
 
-    /** Fails unless this folder has the key. A cluster that cannot have one yet gets a vault that does not encrypt. */
+    /** Fails unless this folder has the key. A cluster that has yet to get one gets a vault that does not encrypt. */
     public Vault vaultFor(int format, Archives.@Nullable State archives) {
         var keys = keys();
         var wanted = archives == null ? null : archives.keyId();
         var key = keyIn(keys, wanted);
-        if (key.isPresent() || format < FIRST_FORMAT) {
+        boolean hasNone = wanted == null && folder.config().firstFormat() < FIRST_FORMAT;
+        if (key.isPresent() || (hasNone && format <= FIRST_FORMAT)) {
             return new Vault(keys, key.orElse(null));
-        } else if (wanted == null && folder.config().firstFormat() < FIRST_FORMAT) {
+        } else if (hasNone) {
             throw new Failure("The cluster has no backup key yet. Run `upgrade --finish`, which makes it");
         }
         throw new Failure(keys.file() + (keys.keys().isEmpty() ? " is missing" : " lacks the cluster's key")
@@ -65,9 +66,6 @@ public record Keying(ClusterFolder folder) {
     public Replacement replace(RingwatchClient client) throws IOException {
         var cluster = folder.config().id();
         var before = Backup.tell(client, cluster.toString(), null, _ -> true);
-        if (before.format() < FIRST_FORMAT) {
-            throw new Failure("The cluster gets its first key from `upgrade --finish`");
-        }
         try (var _ = folder.lock()) {
             boolean hasFormer = keyIn(keys(), before.archives().keyId()).isPresent();
             var key = folder.addBackupKey(cluster);

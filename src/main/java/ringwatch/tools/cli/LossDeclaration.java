@@ -60,7 +60,7 @@ record LossDeclaration(ClusterFolder folder, List<NodeReport> nodes, List<Intege
         awaitEmptySeats(out);
     }
 
-    /** Until then a later start would wait for them again. In format 5, and for the last four seats, that stays so. */
+    /** Until then a later start would wait for them again. For the last four seats that stays so. */
     private void awaitEmptySeats(PrintWriter out) {
         var running = nodes.stream()
                 .filter(node -> node.pid() != null)
@@ -68,9 +68,6 @@ record LossDeclaration(ClusterFolder folder, List<NodeReport> nodes, List<Intege
                 .toList();
         try (var client =
                 new RingwatchClient(ClientSettings.of(folder).withNodes(running).withRetryFor(RETRY_FOR))) {
-            if (read(client, "/v1/upgrade").path("format").asInt() < 6) {
-                return;
-            }
             for (long end = System.nanoTime() + RETRY_FOR.toNanos();
                     System.nanoTime() - end < 0;
                     LockSupport.parkNanos(PAUSE.toNanos())) {

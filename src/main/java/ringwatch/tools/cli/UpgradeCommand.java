@@ -18,13 +18,11 @@ import ringwatch.client.Call;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
-import ringwatch.serve.api.FieldNames;
 import ringwatch.tools.archive.Keying;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.Printing;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "upgrade", description = "Shows each node's release, and the cluster's format.")
 final class UpgradeCommand extends Printing implements Runnable {
@@ -45,10 +43,6 @@ final class UpgradeCommand extends Printing implements Runnable {
                 requireSameFieldNames(client);
             }
             var reply = finish ? finish(client) : client.get("/v1/upgrade").join();
-            if (reply.status() == 404) {
-                throw new Failure(
-                        "The nodes run a release before 0.2.0. Stop all of them, and start them with this one");
-            }
             var shown = reply.orThrow().json();
             print(shown);
             if (finish && shown.required("format").asInt() < Formats.NEWEST) {
@@ -75,15 +69,11 @@ final class UpgradeCommand extends Printing implements Runnable {
         var before = client.get("/v1/upgrade").join();
         if (before.status() != HttpURLConnection.HTTP_OK
                 || before.json().has("objection")
-                || before.json().required("format").asInt() >= 6) {
+                || before.json().required("format").asInt() >= Formats.NEWEST) {
             return;
         }
         var folder = dir.folder();
-        var own = FieldNames.in(folder);
         var places = new LinkedHashMap<JsonNode, Object>();
-        if (own.fromFile()) {
-            places.put(JsonMapper.shared().readTree(own.json()), folder.dir());
-        }
         for (var url : folder.urls()) {
             try (var node = new RingwatchClient(ClientSettings.of(folder).withNodes(List.of(url)))) {
                 var names = node.get("/v1/rules").join().orThrow().json().path(TextRule.FIELD_NAMES);

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,9 +18,16 @@ import ringwatch.base.model.Since;
 
 /** A released format's file never changes. To pin the newest at its release, run this with {@code -Dringwatch.pin=true}. */
 class PinnedFormatsTest {
+    /** Messages that only releases send which cannot run beside this one. No other may take their ids. */
+    private static final List<Integer> RETIRED = List.of(103, 251);
+
     @Test
     void theRecordsStillDescribeEveryReleasedFormat() throws IOException {
         var roots = Schema.rootsOfProgram();
+        var retired = RETIRED.stream()
+                .flatMap(id -> Stream.of("message-" + id, "answer-" + id))
+                .toList();
+        assertThat(roots.keySet()).doesNotContainAnyElementsOf(retired);
         if (Boolean.getBoolean("ringwatch.pin")) {
             Files.writeString(
                     fileOf(Formats.NEWEST), Schema.of(roots, Formats.NEWEST).text(), StandardOpenOption.CREATE_NEW);
@@ -27,6 +35,7 @@ class PinnedFormatsTest {
         int lastReleased = Files.exists(fileOf(Formats.NEWEST)) ? Formats.NEWEST : Formats.NEWEST - 1;
         for (int format = Formats.LAST_UNTAGGED; format <= lastReleased; format++) {
             var pinned = Schema.parse(Files.readString(fileOf(format)));
+            retired.forEach(pinned.roots()::remove);
 
             assertThat(pinned.roots()).containsKey("cluster.ledger.Proposal");
             assertThat(pinned.brokenBy(Schema.of(roots, format)))

@@ -167,13 +167,6 @@ class FieldNamesTest {
     }
 
     @Test
-    void theRuleWaitsForItsFormat() {
-        served.node.format = 5;
-
-        served.admin.post("/v1/rules", "{'field_names':{}}").isProblem(409, "upgrade --finish");
-    }
-
-    @Test
     void theManualsNamesKeepTheirMeanings() throws IOException {
         declare(ofTheManual());
 

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 
 /** The last release itself, built by its own launcher from its own sources. */
 final class LastRelease {
-    static final String VERSION = "0.3.0";
-    static final int FORMAT = 5;
+    static final String VERSION = "0.4.0";
+    static final int FORMAT = 6;
 
     /** Kept as a file, since a copy of the project need not have its history. */
     private static final Path SOURCES = Path.of("src/test/resources/stored", VERSION + "-sources.tar.gz");

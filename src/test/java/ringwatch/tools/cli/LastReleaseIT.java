@@ -53,7 +53,7 @@ class LastReleaseIT {
 
     @Test
     void aNodeEndsInAClusterThatHasNotFinishedItsLastUpgradeAndCanGoBack() throws Exception {
-        var stored = Path.of("src/test/resources/stored/0.2.0-killed.tar.gz").toAbsolutePath();
+        var stored = Path.of("src/test/resources/stored/0.3.0-killed.tar.gz").toAbsolutePath();
         StoredCluster.tar(scratch, "--no-same-owner", "-xzf", stored.toString());
         try (var _ = StoredCluster.takeTurn();
                 var _ = besideTheLastRelease()) {
@@ -64,9 +64,9 @@ class LastReleaseIT {
             var early = cluster.start(node).finish();
 
             assertThat(early.status()).isOne();
-            assertThat(early.out() + early.err()).contains("still in format 4", "upgrade --finish");
+            assertThat(early.out() + early.err()).contains("still in format 5", "upgrade --finish");
             last.run("up", "--wait", 180).succeeded();
-            assertThat(last.run("upgrade", "--finish").succeeded().out()).contains("is in format 5");
+            assertThat(last.run("upgrade", "--finish").succeeded().out()).contains("is in format 6");
             cluster.kill(node);
             cluster.start(node);
             cluster.awaitReady(node);

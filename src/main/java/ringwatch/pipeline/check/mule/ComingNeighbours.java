@@ -5,7 +5,6 @@ import java.util.List;
 import ringwatch.base.loop.Coalescer;
 import ringwatch.base.loop.Loop;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.model.Name;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
@@ -21,8 +20,6 @@ import ringwatch.pipeline.check.mule.filter.ReadLinks;
  * <p>It changes nothing but speed: a node that has not been told by the notice reads them then. Owned by the front loop.
  */
 public final class ComingNeighbours {
-    private static final int FIRST_FORMAT = 6;
-
     /** Each message takes a packet for every node. */
     private static final long GAP_NANOS = Nanos.millis(5);
 
@@ -43,19 +40,15 @@ public final class ComingNeighbours {
         this.ledger = ledger;
         this.filters = filters;
         this.telling = new Coalescer(loop, GAP_NANOS, this::tell);
-        filters.awaitToldNeighboursIf(this::isInForce);
+        filters.awaitToldNeighboursIf(() -> true);
         mesh.listen(Told.class, loop, (_, told) -> filters.adoptLinks(told.reads));
     }
 
     public void onSent(List<Transfer> transfers) {
-        var accounts = isInForce() ? filters.newNeighboursIn(transfers) : List.<Name>of();
+        var accounts = filters.newNeighboursIn(transfers);
         if (accounts.size() <= Filters.MOST_TOLD_NEIGHBOURS) {
             filters.expectNeighbours(accounts, this::onRead);
         }
-    }
-
-    private boolean isInForce() {
-        return ledger.format() >= FIRST_FORMAT;
     }
 
     private void onRead(List<ReadLinks> reads) {
