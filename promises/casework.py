@@ -28,7 +28,7 @@ def a_row_has_the_rules_of_its_position(history: History) -> Iterator[str]:
             yield f"{higher} has older rules than {lower}"
     # An earlier run on the same cluster may have left other rules.
     left = rows[0]["rules_version"] if rows and "upgrade" not in history.record.extras else 0
-    first = history.rules_shown[left] if left else history.first_rules
+    first = history.rules_shown[left] if left else rules.NEW_CLUSTER
     for version in {row["rules_version"] for row in rows}:
         shown, sent = history.rules_shown.get(version), [changes[i][1] for at, i in saved if at <= version]
         due = [*(sent[-1:] or [first]), *(unknown if version not in dict(saved) else [])]

@@ -213,8 +213,8 @@ def _trusted_ring_held(history: History) -> Record:
     return _with_findings(history, alert, "hold", reasons=["ring"])
 
 
-def _upgrade_that_turned_checks_on(history: History) -> Record:
-    shown = _with_call(history, "/v1/rules?version=0", 200, rules.NEW_CLUSTER)
+def _upgrade_that_turned_checks_off(history: History) -> Record:
+    shown = _with_call(history, "/v1/rules?version=0", 200, rules.UPGRADED)
     return _alter(
         History(replace(shown, extras=["upgrade"])), "/v1/", next(iter(history.rows.values())), rules_version=0
     )
@@ -357,7 +357,7 @@ WIDE_LIES: dict[safety.Check, list[Lie]] = {
     ],
     casework.a_row_has_the_rules_of_its_position: [
         _rules_ignored({"min_amounts": {"ring": "9000000"}}),
-        _upgrade_that_turned_checks_on,
+        _upgrade_that_turned_checks_off,
     ],
     casework.a_resolution_is_final_and_was_asked_for: [
         lambda h: _rewrite(h, "/v1/resolutions", lambda _, item: item.update(position=0)),

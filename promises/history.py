@@ -76,8 +76,7 @@ class Feed:
         self.pages.append(Page(call, start, end))
 
     def _stable(self, item: Json) -> object:
-        """The last release's nodes leave out a field that is empty until the upgrade is finished."""
-        return item[self._stable_field] if self._stable_field else {"watched_reasons": []} | item
+        return item[self._stable_field] if self._stable_field else item
 
 
 class HighWater:
@@ -105,7 +104,6 @@ class History:
         self.actions: dict[tuple[str, str], list[Call]] = {}
         self.rule_changes: list[Call] = []
         self.rules_shown: dict[int, Json] = {}
-        self.first_rules = rules.UPGRADED if "upgrade" in record.extras else rules.NEW_CLUSTER
         for call in record.calls:
             self._sort(call)
         self.rows = {row["id"]: row for row in self.own("decisions", "id")}

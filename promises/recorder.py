@@ -27,8 +27,6 @@ OPEN_PROBES = 100
 DRAIN_SECONDS = 120
 SWEPT_LOOKUPS = 2000
 BANK_REQUESTS_PER_STORY = 2.5
-# A file in the record's folder, which says that an upgrade is finished.
-FINISHED = "finished"
 
 
 class Recorder:
@@ -50,16 +48,10 @@ class Recorder:
         self.lengths: Counter[str] = Counter()
         self._probes = Tasks(OPEN_PROBES * len(wire.nodes))
 
-    async def widen(self, target: Target, bridged: Wire | None, stop: asyncio.Event, finished: Path | None) -> None:
+    async def widen(self, target: Target, bridged: Wire | None, stop: asyncio.Event) -> None:
         """Adds banks that tell the stories too, and a desk. Returns when the rules have changed for the last time."""
         prefix, wires = self._stage.prefix, [bridged] if bridged else []
         self._followed = (*FEEDS, "resolutions")
-        self._stage.may_trust = not finished
-        while finished and not finished.exists():
-            if stop.is_set():
-                return
-            await asyncio.sleep(0.2)
-        self._stage.may_trust = True
         for name, headers in (f"{prefix}NORTH", ""), (f"{prefix}SOUTH", "Prefer: wait=2\r\n"):
             wires.append(self._wire.signed(name, await enrol(target, name), headers))
         for number, wire in enumerate(wires):
@@ -194,8 +186,7 @@ async def record(
         bridged = kafka.Bridged(target, log.add, prefix, await enrol(target, kafka.bank_of(prefix)))
         beside.append(asyncio.create_task(bridged.listen()))
     if "wide" in extras:
-        finished = folder / FINISHED if "upgrade" in extras else None
-        beside.append(asyncio.create_task(recorder.widen(target, bridged, stop, finished)))
+        beside.append(asyncio.create_task(recorder.widen(target, bridged, stop)))
         await asyncio.sleep(0)
     await recorder.drive(seconds, stop, Wire(target, log.add) if beats else None, others, folder / "started")
     swept_from = time.monotonic()

@@ -23,8 +23,6 @@ class Stage:
         self.merchant = f"{prefix}SHOP"
         # Sent many faults later, to find out whether the graph still holds what they complete.
         self.postponed: list[Json] = []
-        # An upgrade that is not finished has no such flag.
-        self.may_trust = True
         self._names = 0
 
     async def set_up(self) -> None:
@@ -146,7 +144,7 @@ async def crowd(stage: Stage) -> None:
     ]
     for transfer in rng.sample(transfers, 4):
         transfer["payee_country"] = HIGH_RISK
-    if rng.random() < 0.3 and stage.may_trust:
+    if rng.random() < 0.3:
         await asyncio.gather(*(stage.flag(account, "trusted") for account in accounts[:6]))
     await asyncio.gather(stage.flag(accounts[0], "mule"), *(stage.bank.pay(*transfers[i::5]) for i in range(5)))
 

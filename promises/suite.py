@@ -110,7 +110,6 @@ class Suite:
         machines.wait_until_ready()
         if "kafka" in extras:
             broker.start(machines, "CF")
-        # The last release lacks reasons that the lies need.
         if "upgrade" not in extras:
             self._record_calm(calm)
             self._report.doctor(calm)

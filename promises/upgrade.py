@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
-from recorder import FINISHED
 from scenarios import Scenario, Scene, cut, freeze, kill, restart, swap_disks
 
 # `run` unpacks and builds it.
@@ -18,10 +17,8 @@ def _replace(scene: Scene, back: bool = False) -> Iterator[None]:
 
 
 def _finish(scene: Scene) -> Iterator[None]:
-    """Until now the clients have sent only what the last release knows."""
     scene.machines.command("upgrade", "--finish")
     yield
-    (scene.record / FINISHED).touch()
 
 
 def _upgrade(node: int) -> Scenario:

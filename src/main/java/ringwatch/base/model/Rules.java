@@ -150,11 +150,6 @@ public record Rules(
             this.reasons = List.of(reasons);
         }
 
-        /** Those that nodes of a format know, from format 4 on. */
-        public static List<Field> in(int format) {
-            return format >= 6 ? ALL : ALL.subList(0, LARGE_RING.ordinal());
-        }
-
         public Unit unit() {
             return unit;
         }
@@ -197,12 +192,7 @@ public record Rules(
         if (format >= 6) {
             return ofNewCluster(currency);
         }
-        return format >= 4 ? in(format, field -> field.defaultIn(currency)) : DEFAULT;
-    }
-
-    /** With only the fields that nodes of a format know. */
-    public static Rules in(int format, ToLongFunction<Field> settings) {
-        return of(0, Field.in(format).size(), settings);
+        return format >= 4 ? of(0, Field.LARGE_RING.ordinal(), field -> field.defaultIn(currency)) : DEFAULT;
     }
 
     public static Rules of(long version, ToLongFunction<Field> settings) {

@@ -30,7 +30,7 @@ final class BacktestRoutes {
 
     private CompletionStage<Reply> step(Call call) {
         var row = call.json();
-        var change = RuleRoutes.parse(row, currency, service.format());
+        var change = RuleRoutes.parse(row, currency);
         long[] positions =
                 positions(JsonMapper.shared().readTree(row.json("positions").orElse("")));
         call.reserve(positions.length * ANSWER_BYTES_PER_POSITION);

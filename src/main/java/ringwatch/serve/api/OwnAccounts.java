@@ -21,7 +21,6 @@ import ringwatch.serve.casework.TransferFile;
 record OwnAccounts(Service service, Call call) {
     /** What keeps a payment to one of them so. It throws for any other. */
     CompletionStage<Precondition> received(Sought sought) {
-        Problem.requireFormat6(service.format(), "of");
         var none = new Problem(404, "id: that bank has no such payment to an account of yours");
         return call.read(service.casework().filesWithAliases(sought.ids()), files -> {
                     var known =
@@ -51,7 +50,6 @@ record OwnAccounts(Service service, Call call) {
 
     /** Makes a fault of each row that is not one of the {@link BankFlags}, and gives what keeps the rest so. */
     CompletionStage<Precondition> keepOwnMules(RequestRows<Event> rows) {
-        Problem.requireFormat6(service.format(), "flag");
         var none = new Problem(
                 404,
                 String.format(

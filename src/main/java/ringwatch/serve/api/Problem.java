@@ -54,11 +54,4 @@ final class Problem extends RuntimeException {
         json.writeNumberProperty("status", status);
         json.writeStringProperty("detail", getMessage());
     }
-
-    /** For what nodes of the last release could not answer. */
-    static void requireFormat6(int format, String what) {
-        if (format < 6) {
-            throw new Problem(409, what + ": not possible before `upgrade --finish`");
-        }
-    }
 }

@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.ReasonRulesJson;
@@ -58,9 +57,8 @@ final class RuleRoutes {
     }
 
     private CompletionStage<Reply> change(Call call, JsonRow row, Seen seen) {
-        var numbers = parse(row, currency, service.format());
+        var numbers = parse(row, currency);
         var texts = TextRules.givenIn(row);
-        requireFormat6(service.format(), texts.stream().map(TextRule::name));
         var change = new Event.RulesChanged(numbers.values().with(texts), numbers.fields());
         return requireKnownBanks(service, call, change).thenCompose(_ -> saveIfSeen(call, seen, change));
     }
@@ -121,32 +119,20 @@ final class RuleRoutes {
     }
 
     /** The fields that the change does not name have their defaults, but for those that begin off: see {@link Rules#after}. */
-    static Event.RulesChanged parse(JsonRow row, Currency currency, int format) {
+    static Event.RulesChanged parse(JsonRow row, Currency currency) {
         var fields =
                 Rules.Field.ALL.stream().filter(field -> isGiven(row, field)).toList();
-        requireFormat6(
-                format,
-                fields.stream()
-                        .filter(field -> !Rules.Field.in(5).contains(field))
-                        .map(Rules.Field::label));
-        requireFormat6(format, ReasonRulesJson.NAMES.stream().filter(row::has));
         var ofReasons = ReasonRulesJson.parse(
                 name -> row.json(name).or(() -> Optional.of("{}").filter(_ -> row.has(name))), currency);
         var others = Rules.DEFAULT.completed(currency);
         return new Event.RulesChanged(
-                Rules.in(
-                                format,
+                Rules.of(
+                                0,
                                 field -> fields.contains(field)
                                         ? RuleValues.parse(field, text(row, field), currency)
                                         : others.get(field))
                         .with(ofReasons),
                 fields);
-    }
-
-    private static void requireFormat6(int format, Stream<String> given) {
-        given.findFirst().filter(_ -> format < 6).ifPresent(name -> {
-            throw new Problem(409, name + ": cannot be set before `upgrade --finish`");
-        });
     }
 
     /** Null is a value of a window or an amount. Of a duration it is refused, since its sender would mean "no limit". */

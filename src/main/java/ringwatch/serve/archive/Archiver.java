@@ -22,7 +22,6 @@ public final class Archiver {
     /** In a bucket. Each block is an object there, which costs a fee, and a round trip in a restore. */
     private static final long OBJECT_PAUSE_NANOS = Nanos.millis(500);
 
-    private static final int FORMAT_OF_FORKS = 6;
     private static final long TELL_NANOS = Nanos.seconds(1);
     private static final long DISK_RETRY_NANOS = Nanos.seconds(1);
 
@@ -164,11 +163,8 @@ public final class Archiver {
     /** What may be a clone reports no progress until the cluster keeps the log for its original. */
     private Archives.@Nullable Note noteAfter(Answer.Standing standing) {
         var archives = standing.archives();
-        boolean mustFork = writer.mayBeClone()
-                && standing.format() >= FORMAT_OF_FORKS
-                && noted != null
-                && !archives.isOutrun(noted)
-                && !archives.hasForkAt(noted);
+        boolean mustFork =
+                writer.mayBeClone() && noted != null && !archives.isOutrun(noted) && !archives.hasForkAt(noted);
         return mustFork ? new Archives.Note.Remounted(writer.id()) : note();
     }
 

@@ -92,7 +92,7 @@ public final class Backup {
             return take(
                     snapshot,
                     lineage,
-                    cursor -> fetch(cluster, "/v1/backup/" + cursor.text() + "?packed=true", PackedPart::in),
+                    cursor -> fetch(cluster, "/v1/backup/" + cursor.text() + "?packed=true", PackedPart.SEALED::open),
                     shelf,
                     keying.apply(snapshot.ledger()));
         }

@@ -1,6 +1,5 @@
 package ringwatch.serve.backup;
 
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.wire.Sealed;
 
@@ -10,12 +9,5 @@ public record PackedPart(long erasedSince, @Nullable Cursor next, byte[] sealedP
 
     public static PackedPart of(Part part) {
         return new PackedPart(part.erasedSince(), part.next(), Part.SEALED.seal(part));
-    }
-
-    /** A node of 0.3.0 answers with the part itself. */
-    static Optional<PackedPart> in(byte[] answer) {
-        return SEALED.isOf(answer)
-                ? SEALED.open(answer)
-                : Part.SEALED.open(answer).map(PackedPart::of);
     }
 }

@@ -197,7 +197,7 @@ public final class ResolutionRules {
     }
 
     private static Overruling overruling(List<Objection> objections, Standing standing) {
-        return new Overruling(objections, standing.format());
+        return new Overruling(objections);
     }
 
     private static Ruling allow(Action wish, Standing standing) {

@@ -24,7 +24,6 @@ import ringwatch.store.reference.FlagState;
  * @param flags of its two ends, and of the accounts on the way to a mule or round a ring. None unless it is waiting
  * @param around on those accounts, on the other legs of the alerts that have it, and in its cases. None unless it is waiting
  * @param objections none unless it is waiting
- * @param format the one in force
  */
 public record Standing(
         TransferFile file,
@@ -33,8 +32,7 @@ public record Standing(
         List<Flags> flags,
         Warnings around,
         List<Objection> objections,
-        ReadMark read,
-        int format) {
+        ReadMark read) {
     /**
      * One reason not to release it. Its text is only for people.
      *
@@ -192,7 +190,7 @@ public record Standing(
     /** As it would be if its check ended now. */
     Standing asIfChecked() {
         var lasting = objections.stream().filter(objection -> objection.ground != Ground.STILL_CHECKING);
-        return new Standing(file, cases, requests, flags, around, lasting.toList(), read, format);
+        return new Standing(file, cases, requests, flags, around, lasting.toList(), read);
     }
 
     /** Whether it may be paid without anybody reading its file. */

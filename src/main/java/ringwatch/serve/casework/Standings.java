@@ -212,7 +212,7 @@ final class Standings {
             var asked = checked.requests();
             var requests = asked.on(file);
             if (!file.isWaiting()) {
-                return new Standing(file, inCases, requests, List.of(), Warnings.NONE, List.of(), mark, asked.format());
+                return new Standing(file, inCases, requests, List.of(), Warnings.NONE, List.of(), mark);
             }
             return new Standing(
                     file,
@@ -224,8 +224,7 @@ final class Standings {
                             .toList(),
                     get(around, file.position()),
                     objectionsTo(file, inCases, requests),
-                    mark,
-                    asked.format());
+                    mark);
         }
 
         private InCase inOwnCase(TransferFile file, Finding own) {

@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Since;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
@@ -44,13 +43,6 @@ final class Tracer {
     record PaidAfter(Name account, Place after, long untilMicros, int most, long announcedThrough, long position)
             implements Question.Query<Stretch> {}
 
-    /** Only nodes of 0.3.0 ask this. */
-    @WireId(745)
-    record LegAt(long savedAt, long position, @Since(5) boolean withReturns) implements Question.Query<Leg> {}
-
-    record Leg(
-            Transfer transfer, boolean isUndone, @Since(5) long returnedMinor) {}
-
     private final Archive archive;
     private final Edges edges;
 
@@ -61,10 +53,6 @@ final class Tracer {
 
     void serve(Answers answers) {
         answers.serve(PaidAfter.class, Stretch.class, (_, ask) -> stretch(ask));
-        answers.serve(LegAt.class, Leg.class, (shard, ask) -> {
-            var file = archive.transfer(shard, ask.savedAt);
-            return new Leg(file.transfer(), file.keptMinor() == 0, file.returnedMinor());
-        });
     }
 
     /** What waits, or was rejected or returned, rests with its payer. */

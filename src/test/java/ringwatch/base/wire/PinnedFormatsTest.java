@@ -19,7 +19,7 @@ import ringwatch.base.model.Since;
 /** A released format's file never changes. To pin the newest at its release, run this with {@code -Dringwatch.pin=true}. */
 class PinnedFormatsTest {
     /** Messages that only releases send which cannot run beside this one. No other may take their ids. */
-    private static final List<Integer> RETIRED = List.of(103, 251);
+    private static final List<Integer> RETIRED = List.of(103, 251, 745);
 
     @Test
     void theRecordsStillDescribeEveryReleasedFormat() throws IOException {

@@ -23,8 +23,6 @@ import ringwatch.store.MemoryFacts;
 
 /** Ben resolves transfers from a page, while his colleague Ana works too. */
 class ResolutionRulesTest {
-    /** By 0.3.0, for a payer A that is flagged at position 2. */
-    private static final long DESPITE_OF_THE_LAST_RELEASE = 8_588_801_353_114_452L;
 
     private final Office office = new Office(1, 3, new MemoryFacts());
 
@@ -313,16 +311,12 @@ class ResolutionRulesTest {
     }
 
     @Test
-    void inFormat5AnObjectionIsKnownAsNodesOfTheLastReleaseKnowItAndItsRequestsKeepTheirMeaning() {
-        office.format = 5;
+    void aRequestOfFormat5KnowsItsObjectionsByTheirSentencesAndKeepsItsMeaning() {
         var id = office.timeout("T");
         office.flag("A");
-        var needed = ((Ruling.Objected) one(id, Verb.RELEASE, page(), 0)).needed();
-        var release = overruling(id);
+        var named = overruling(id);
+        var release = named.despite(named.overruled(), List.of());
 
-        assertThat(needed.despite()).isEqualTo(DESPITE_OF_THE_LAST_RELEASE);
-        assertThat(release.objections()).isEmpty();
-        office.format = 6;
         assertThat(barToApproval(release)).isEmpty();
         office.flag("B");
         assertThat(barToApproval(release)).contains("the payee B has been flagged as a mule since it was checked");
