@@ -179,7 +179,7 @@ class History:
 
         @cache
         def rules_of(version: int, bank: str) -> rules.Rules:
-            return rules.Rules(self.rules_shown.get(version, self.first_rules), bank)
+            return rules.Rules(self.rules_shown.get(version, rules.NEW_CLUSTER), bank)
 
         legs = [
             leg_of(sent, row["position"], rules_of(row["rules_version"], id.rpartition(":")[0]))
