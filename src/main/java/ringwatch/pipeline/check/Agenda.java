@@ -92,6 +92,19 @@ public final class Agenda {
         }
     }
 
+    /** What it returns runs the move once it has itself run so many times. For none, the move runs at once. */
+    public static Runnable afterAll(int times, Runnable move) {
+        if (times == 0) {
+            move.run();
+        }
+        int[] left = {times};
+        return () -> {
+            if (--left[0] == 0) {
+                move.run();
+            }
+        };
+    }
+
     /** What the search has cost so far, in questions. */
     public long cost() {
         return questions + moves / MOVES_FOR_A_QUESTION;

@@ -121,7 +121,7 @@ final class Workbench {
         reads.ask(
                 keys.shard(account),
                 period.activity(keys.key(account), amountMinor),
-                found -> then.accept(period.isBusy(found.edges(), Period.NO_STEP, Period.NO_STEP)));
+                found -> then.accept(period.unweighed(found.edges()).isBusy(Period.NO_STEP, Period.NO_STEP)));
     }
 
     Errand.Done answer(int shard, Errand errand) {

@@ -32,16 +32,66 @@ final class OtherElement {
     private static final Set<String> TRANSACTIONS =
             Set.of("CdtTrfTxInf", "DrctDbtTxInf", "TxInf", "TxInfAndSts", "PmtInf", "Undrlyg");
 
-    /** The headers and signatures of an envelope, whose tokens, certificates and signature values may have any length. */
-    private static final Pattern CREDENTIALS =
-            Pattern.compile(".*(Hdr|Header)|Sgntr|SignedInfo|SignatureValue|KeyInfo|QualifyingProperties");
+    /** The parts of a signature, which may have any length. */
+    private static final Pattern SIGNED =
+            Pattern.compile("Sgntr|SignedInfo|SignatureValue|KeyInfo|QualifyingProperties");
+
+    private static final Pattern HEADER = Pattern.compile(".*(Hdr|Header)");
+
+    /** So may these, in a header. */
+    private static final Pattern CREDENTIAL = Pattern.compile("(?i).*(Token|Cert|Security|Auth|Sign).*");
+
+    /** A list of ids or codes is no text that was cut up. */
+    private static final int SHORTEST_PIECE = 40;
 
     /** Its own text may have any length. Its children may hold what it signs. */
     private static final String SIGNATURE = "Signature";
 
-    /** Where an element stands. */
-    record Parent(String name, boolean isInCredentials) {
-        static final Parent NONE = new Parent("", false);
+    /** Where an element stands. It gathers the text that its children pass over. */
+    static final class Parent {
+        /** Of a document's root. It gathers nothing. */
+        static final Parent NONE = new Parent("");
+
+        private final String name;
+        private final boolean isInHeader;
+        private final boolean isInCredentials;
+        private long chars;
+        private String pieceName = "";
+
+        /** Of its latest children with one name, and the most that any such run has had. */
+        private long charsInPieces;
+
+        private long mostInPieces;
+
+        Parent(String name) {
+            this(name, false, false);
+        }
+
+        private Parent(String name, boolean isInHeader, boolean isInCredentials) {
+            this.name = name;
+            this.isInHeader = isInHeader;
+            this.isInCredentials = isInCredentials;
+        }
+
+        private Parent child(String child) {
+            return new Parent(
+                    child,
+                    isInHeader || HEADER.matcher(child).matches(),
+                    isInCredentials
+                            || SIGNED.matcher(child).matches()
+                            || (isInHeader && CREDENTIAL.matcher(child).matches()));
+        }
+
+        private void onPassedOver(String child, long length) {
+            if (name.isEmpty()) {
+                return;
+            }
+            var kind = child.replaceAll("\\d", "");
+            charsInPieces = (kind.equals(pieceName) ? charsInPieces : 0) + length;
+            mostInPieces = Math.max(mostInPieces, kind.equals(pieceName) ? charsInPieces : 0);
+            pieceName = length < SHORTEST_PIECE ? "" : kind;
+            chars += length;
+        }
     }
 
     /** Reads an envelope's child, from its start tag to its end tag. */
@@ -53,7 +103,8 @@ final class OtherElement {
 
     /**
      * Reads from a start tag to its end tag, and gives the message if it is one. What a message quotes is not read.
-     * An element with more text than any value has counts as one too: in whatever code, that text may be a message.
+     * An element with more text than any value has counts as one too: in whatever code, that text may be a message. So does
+     * one whose children of one name have so much in a row.
      *
      * @param found rises whenever the content holds a message of any kind
      */
@@ -64,8 +115,7 @@ final class OtherElement {
         boolean isTyped = parent.name.equals("Document") && !name.equals("AppHdr") && type.find();
         boolean isOther = MESSAGES.contains(name) || (isTyped && !type.group().startsWith("pacs.008"));
         boolean hasTransactions = false;
-        var self = new Parent(
-                name, parent.isInCredentials || CREDENTIALS.matcher(name).matches());
+        var self = parent.child(name);
         long before = found.getAsLong();
         Parts header = null;
         var text = new LongAdder();
@@ -80,16 +130,23 @@ final class OtherElement {
                 hasTransactions = true;
                 xml.skipElement();
             } else {
+                long earlier = found.getAsLong();
                 content.read(self);
+                self.pieceName = found.getAsLong() == earlier ? self.pieceName : "";
             }
         }
         var id = header == null ? null : header.first(Part.MESSAGE_ID);
-        return isOther
-                        || hasTransactions
-                        || (text.sum() > XmlEvents.MAX_VALUE_CHARS && !self.isInCredentials && !name.equals(SIGNATURE))
-                        || (header != null && found.getAsLong() == before)
-                ? Optional.of(new Message(isTyped ? type.group() : name, id))
-                : Optional.empty();
+        long ownChars = name.equals(SIGNATURE) ? 0 : text.sum();
+        if (isOther
+                || hasTransactions
+                || (!self.isInCredentials && Math.max(ownChars, self.mostInPieces) > XmlEvents.MAX_VALUE_CHARS)
+                || (header != null && found.getAsLong() == before)) {
+            return Optional.of(new Message(isTyped ? type.group() : name, id));
+        }
+        // A signature or a header belongs to its message, however many follow one another.
+        boolean isPiece = found.getAsLong() == before && !self.isInCredentials && self.isInHeader == parent.isInHeader;
+        parent.onPassedOver(name, isPiece ? ownChars + self.chars : 0);
+        return Optional.empty();
     }
 
     private static long length(String text) {

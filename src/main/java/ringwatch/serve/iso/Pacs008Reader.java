@@ -133,7 +133,7 @@ public final class Pacs008Reader {
                     each.accept(twins.toldApart(new Transaction(message, header, parts, ++number)));
                 }
                 case "SplmtryData" -> xml.skipElement();
-                default -> readElement(xml, new OtherElement.Parent(MESSAGE, false));
+                default -> readElement(xml, new OtherElement.Parent(MESSAGE));
             }
         }
         transactions += number;

@@ -95,7 +95,10 @@ final class Records implements Closeable {
         long rows = inner.stream()
                 .filter(line -> line.number() == header.line() || looksLikeRow(line))
                 .count();
-        boolean hidesRows = rows > 1 || (rows == 1 && joinsTwoRows(record, inner)) || beginsTwice(record, inner);
+        boolean hidesRows = rows > 1
+                || (rows == 1 && joinsTwoRows(record, inner))
+                || beginsTwice(record, inner)
+                || hidesShortRow(inner);
         if (rows > MAX_ROWS_IN_A_NOTE) {
             refused.add(lines.refuse(record.number()));
         } else if (hidesRows) {
@@ -117,6 +120,25 @@ final class Records implements Closeable {
                         .skip(1)
                         .anyMatch(line -> looksLikeRow(line)
                                 && Stream.of(line.cells()).skip(1).noneMatch(Records::isProse));
+    }
+
+    /** Below a whole row, a line lacks only one cell, and has an amount, flag or kind where the others would then put it. */
+    private boolean hidesShortRow(List<Line> inner) {
+        return inner.size() > 1
+                && header.hasTellingColumn()
+                && looksLikeRow(inner.getFirst())
+                && inner.stream()
+                        .skip(1)
+                        .filter(line ->
+                                line.cells().length == header.namedWidth() - 1 && line.cells().length > LEADING_CELLS)
+                        .filter(line -> Stream.of(line.cells()).noneMatch(Records::isProse))
+                        .anyMatch(line -> header.findsValueIn(line)
+                                || header.findsValueIn(new Line(
+                                        line.number(),
+                                        Stream.concat(Stream.of(""), Stream.of(line.cells()))
+                                                .toArray(String[]::new),
+                                        false,
+                                        null)));
     }
 
     /** A later line begins as the first does before its quote. A list in a note has items of one form, so it does not. */

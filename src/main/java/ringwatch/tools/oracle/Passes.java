@@ -1,5 +1,7 @@
 package ringwatch.tools.oracle;
 
+import static ringwatch.tools.oracle.Strength.once;
+
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -76,21 +78,26 @@ record Passes(Strength strength, boolean paysHighRisk) {
         var receipts = where(
                 seen(judged.payee.received, Math.ceilDiv(judged.amount, 2), judged),
                 leg -> judged.time - leg.time <= strength.rules().busyWindowMicros());
-        var recent = where(once(where(receipts, leg -> isInWindow(leg, judged))), leg -> !strength.isUndone(leg));
+        if (areTooMany(receipts)) {
+            return Optional.empty();
+        }
+        var recent = where(once(receipts), leg -> isInWindow(leg, judged) && !strength.isUndoneItself(leg));
         boolean gathers = !judged.payee.isExempt(judged.position)
-                && receipts.size() <= MOST_PARTS
                 && recent.stream().map(leg -> leg.payer).distinct().count() >= 3
-                && compare(recent, 1, where(receipts, leg -> !isInWindow(leg, judged)), 1) > 0;
+                && compare(recent, 1, where(once(receipts), leg -> !isInWindow(leg, judged)), 1) > 0;
         return gathers ? Optional.of(recent) : Optional.empty();
     }
 
     private boolean isUnusual(Span span) {
         var payment = span.payment;
-        var earlier = where(
+        var receipts = where(
                 seen(payment.payer.received, Math.ceilDiv(payment.amount, 50), payment),
-                leg -> !isInWindow(leg, payment)
-                        && payment.time - leg.time <= strength.rules().busyWindowMicros());
-        return earlier.size() <= MOST_PARTS && compare(span.in, 1, earlier, 1) > 0;
+                leg -> isInWindow(leg, payment)
+                        || payment.time - leg.time <= strength.rules().busyWindowMicros());
+        if (areTooMany(where(receipts, leg -> !isInWindow(leg, payment)))) {
+            return false;
+        }
+        return compare(span.in, 1, where(once(receipts), leg -> !isInWindow(leg, payment)), 1) > 0;
     }
 
     private Stream<Span> largeSpans(boolean withUndone) {
@@ -107,10 +114,11 @@ record Passes(Strength strength, boolean paysHighRisk) {
         long least = Math.ceilDiv(payment.amount, 50);
         var received = where(seen(payment.payer.received, least, payment), leg -> isInWindow(leg, payment));
         var paid = where(seen(payment.payer.paid, least, payment), leg -> isInWindow(leg, payment));
-        if (payment.payer.isExempt(strength.judged().position) || received.size() + paid.size() > MOST_PARTS) {
+        if (payment.payer.isExempt(strength.judged().position)
+                || areTooMany(Stream.concat(received.stream(), paid.stream()).toList())) {
             return Stream.empty();
         }
-        Predicate<Leg> counts = leg -> withUndone || !strength.isUndone(leg);
+        Predicate<Leg> counts = leg -> withUndone || !strength.isUndoneItself(leg);
         var in = where(once(received), counts.and(leg -> leg.time < payment.time));
         return in.stream()
                 .sorted(IN_TIME)
@@ -131,8 +139,8 @@ record Passes(Strength strength, boolean paysHighRisk) {
         return payment.time - leg.time <= strength.rules().passWindowMicros();
     }
 
-    private static List<Leg> once(List<Leg> legs) {
-        return where(legs, leg -> legs.stream().noneMatch(other -> leg.twin.givesWayTo(other.twin)));
+    private static boolean areTooMany(List<Leg> legs) {
+        return legs.size() > Strength.MOST_COPIES * MOST_PARTS || once(legs).size() > MOST_PARTS;
     }
 
     private static List<Leg> where(List<Leg> legs, Predicate<Leg> test) {

@@ -12,6 +12,9 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
     private static final long HOUR = TimeUnit.HOURS.toMicros(1);
     private static final int MOST_HOLDERS = 10;
 
+    /** Of one payment: the hub's, and one for each of two banks that claim it. It keeps a hub's count short. */
+    static final int MOST_COPIES = 3;
+
     /** Takes a ring's legs in time order. */
     boolean isStrongRing(List<Leg> legs) {
         return legs.stream().noneMatch(this::isUndone)
@@ -28,17 +31,16 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
     boolean isCrowdedBetween(Leg in, Leg out) {
         var account = in.payee;
         return account.isExempt(judged.position)
-                || Stream.of(account.paid, account.received)
+                || areMoreThan(
+                        rules.rivalLimit(),
+                        List.of(in, out),
+                        Stream.of(account.paid, account.received)
                                 .flatMap(list ->
                                         list.between(Math.min(in.amount, out.amount) * 4 / 5, Long.MAX_VALUE).stream())
-                                .filter(leg -> judged.sees(leg) && !leg.equals(in) && !leg.equals(out))
                                 .filter(leg -> 5 * leg.amount >= 4 * Math.min(in.amount, out.amount))
                                 .filter(leg -> 4 * leg.amount <= 5 * Math.max(in.amount, out.amount))
                                 .filter(leg -> leg.time >= Math.min(in.time, out.time)
-                                        && leg.time <= Math.max(in.time, out.time))
-                                .limit(rules.rivalLimit() + 1L)
-                                .count()
-                        > rules.rivalLimit();
+                                        && leg.time <= Math.max(in.time, out.time)));
     }
 
     private static boolean hasOneAtMost(List<Leg> ring, BiPredicate<Leg, Leg> isLoaded, long longestRest) {
@@ -51,6 +53,14 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
             }
         }
         return true;
+    }
+
+    /** Without each that gives way to a twin among them. */
+    static List<Leg> once(List<Leg> legs) {
+        return legs.stream()
+                .filter(leg ->
+                        !leg.twin.isImported() || legs.stream().noneMatch(other -> leg.twin.givesWayTo(other.twin)))
+                .toList();
     }
 
     /** Of the account that gets one leg and pays the other. */
@@ -80,6 +90,15 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
     }
 
     boolean isUndone(Leg leg) {
+        return isUndoneItself(leg)
+                || (leg.twin.isImported()
+                        && leg.payer.paid.between(leg.amount, leg.amount).stream()
+                                .anyMatch(other -> judged.sees(other)
+                                        && leg.twin.givesWayTo(other.twin)
+                                        && isUndoneItself(other)));
+    }
+
+    boolean isUndoneItself(Leg leg) {
         return leg.isUndoneBefore(judged.position, settlementsStand);
     }
 
@@ -119,15 +138,20 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
     }
 
     private boolean isBusy(Account account, long from, long to, long amount, List<Leg> underTest) {
-        int count = 0;
-        for (var list : List.of(account.paid, account.received)) {
-            for (var leg : list.between(Math.ceilDiv(amount, 2), Long.MAX_VALUE)) {
-                boolean counts = judged.sees(leg) && !leg.equals(judged) && !underTest.contains(leg);
-                if (counts && leg.time >= from && leg.time <= to && ++count > rules.busyLimit()) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return areMoreThan(
+                rules.busyLimit(),
+                underTest,
+                Stream.of(account.paid, account.received)
+                        .flatMap(list -> list.between(Math.ceilDiv(amount, 2), Long.MAX_VALUE).stream())
+                        .filter(leg -> leg.time >= from && leg.time <= to));
+    }
+
+    /** Counts payments, without the judged one and those under test. An account has three of those at most. */
+    private boolean areMoreThan(int limit, List<Leg> underTest, Stream<Leg> legs) {
+        var seen = legs.filter(judged::sees).limit(MOST_COPIES * (limit + 4L)).toList();
+        var uncounted = seen.stream()
+                .filter(leg -> leg.equals(judged) || underTest.contains(leg))
+                .toList();
+        return once(seen).size() - once(uncounted).size() > limit;
     }
 }

@@ -6,11 +6,13 @@ import java.util.random.RandomGenerator;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Effect;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.ReasonRules;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Rules.Field;
 import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
 
 /** The events that bear on the strength of findings. */
 public final class Graded {
@@ -55,6 +57,32 @@ public final class Graded {
                 .filter(_ -> random.nextInt(4) == 0)
                 .map(reason -> new ReasonRules.Floor(reason, random.nextBoolean() ? amount : 1))
                 .toList();
+    }
+
+    /** A payment as it is sent, and often its imported copy before or after that. One that was stamped has its copy at any time. */
+    public static List<Event.Payment> anyCopies(RandomGenerator random, Transfer payment, long otherTime) {
+        boolean isStamped = random.nextInt(4) == 0;
+        var live = new Event.Live(new Transfer(
+                payment.id(),
+                payment.payer(),
+                payment.payee(),
+                payment.amountMinor(),
+                payment.timeMicros(),
+                isStamped,
+                payment.payeeCountry()));
+        var copy = new Event.History(new Transfer(
+                Name.of("south:" + payment.id()),
+                payment.payer(),
+                payment.payee(),
+                payment.amountMinor(),
+                isStamped || random.nextInt(8) == 0 ? otherTime : payment.timeMicros(),
+                false,
+                null));
+        return switch (random.nextInt(5)) {
+            case 0 -> List.of(live);
+            case 1, 2 -> List.of(copy, live);
+            default -> List.of(live, copy);
+        };
     }
 
     public static Event reject(Subject subject) {

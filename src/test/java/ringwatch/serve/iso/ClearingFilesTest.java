@@ -79,6 +79,36 @@ class ClearingFilesTest {
         assertIsNamed(HexFormat.of().formatHex(plain));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            <Body>%s</Body>       | <Line>%2$s</Line>                          | 76
+            <FileHdr>%s</FileHdr> | <L%1$d>%2$s</L%1$d>                        | 64
+            <Body>%s</Body>       | <Part><No>%d</No><Data>%s</Data></Part>    | 256
+            %s                    | <Part data="%2$s"/>                        | 200
+            """)
+    void soIsOneThatIsCutIntoPieces(String around, String piece, int chars) {
+        var code = Base64.getEncoder().encodeToString(FIRST.getBytes(UTF_8));
+        var pieces = new StringBuilder();
+        for (int at = 0; at < code.length(); at += chars) {
+            pieces.append(piece.formatted(at / chars, code.substring(at, Math.min(code.length(), at + chars))));
+        }
+
+        var items = transactions("<File>" + around.formatted(pieces) + FIRST + "</File>");
+
+        assertThat(items).hasSize(3);
+        assertThatThrownBy(() -> items.getLast().get("id")).hasMessageContaining("not read");
+    }
+
+    @Test
+    void listsOfIdsAndWhatStandsBeforeEachMessageAreNoPieces() {
+        var references = "<Ref>8a562c67-ca16-48ba-b074-65581be6f011</Ref>".repeat(50);
+        var described = "<Meta>" + "m".repeat(200) + "</Meta>" + FIRST;
+
+        assertThat(transactions("<File>" + references + described.repeat(3)
+                        + ("<Item>" + described + "</Item>").repeat(3) + "</File>"))
+                .hasSize(12);
+    }
+
     @Test
     void anEnvelopesValueMayHave256CharactersBesideItsSpaces() {
         assertThat(transactions("<File><Body>" + "a ".repeat(256) + "</Body>" + FIRST + "</File>"))
@@ -98,8 +128,10 @@ class ClearingFilesTest {
             <Signature><Object>%s</Object></Signature>                                | 3
             <EncryptedData><CipherData><CipherValue>%s</CipherValue></CipherData></EncryptedData> | 3
             <Part content="%s"/>                                                      | 3
+            <FileHdr><Payload>%s</Payload></FileHdr>                                  | 3
+            <Header>%s</Header>                                                       | 3
             """)
-    void onlyHeadersAndSignaturesMayHoldMore(String element, int lines) {
+    void onlySignaturesAndAHeadersCredentialsMayHoldMore(String element, int lines) {
         assertThat(transactions("<File>" + element.formatted("MIIB".repeat(500)) + FIRST + "</File>"))
                 .hasSize(lines);
     }

@@ -122,12 +122,11 @@ class RecordsTest {
         assertThat(readUnchecked(FileKind.LIVE, text)).hasSize(2).allMatch(it -> it.contains("lines 2 to 3"));
     }
 
-    /** Two rows with a stray quote each, of which the second is bad, would have the same bytes. */
     @Test
-    void aSecondLineThatCouldBeNoRowIsPartOfItsCell() throws IOException {
+    void norOneThatLacksItsId() throws IOException {
         var text = "id,payer,payee,amount,memo\nT1,A,B,5,\"Rent\nC,D,7,TV 55\"\n";
 
-        assertThat(read(FileKind.LIVE, text, Optional.empty())).containsExactly("T1");
+        assertThat(read(FileKind.LIVE, text, Optional.empty())).hasSize(2).allMatch(it -> it.contains("lines 2 to 3"));
     }
 
     @Test

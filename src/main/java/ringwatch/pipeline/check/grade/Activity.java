@@ -3,6 +3,7 @@ package ringwatch.pipeline.check.grade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import ringwatch.base.model.Since;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Answers;
@@ -14,7 +15,9 @@ import ringwatch.store.Selection;
 
 /**
  * Asks for the transfers, in or out, that count towards an account being busy in a span of time. If there are more than {@code most},
- * the answer has at least the first so many in the order.
+ * the answer has at least the first so many in the order, and {@linkplain Twins#enoughFor more} if some may be twins.
+ *
+ * @param maxAmount 0 for any
  */
 @WireId(420)
 public record Activity(
@@ -25,8 +28,21 @@ public record Activity(
         Selection.Order order,
         int most,
         long forgottenThrough,
-        long position)
+        long position,
+        @Since(7) long maxAmount)
         implements Question<Activity.Found> {
+    public Activity(
+            long account,
+            long minAmount,
+            long minTime,
+            long maxTime,
+            Selection.Order order,
+            int most,
+            long forgottenThrough,
+            long position) {
+        this(account, minAmount, minTime, maxTime, order, most, forgottenThrough, position, 0);
+    }
+
     /** Some of one account's edges. */
     public record Found(List<Edge> edges) {}
 
@@ -45,16 +61,16 @@ public record Activity(
 
     /** {@code selector} fills a selection from the account's edges at this position. */
     public List<Edge> by(Function<Selection, List<Edge>> selector) {
-        return by(selector, Transfer.MAX_AMOUNT_MINOR);
+        return Twins.enoughFor(most, edges -> select(selector, edges));
     }
 
-    /** The same, without those above an amount. */
-    public List<Edge> by(Function<Selection, List<Edge>> selector, long maxAmount) {
+    private List<Edge> select(Function<Selection, List<Edge>> selector, int edges) {
+        long largest = maxAmount == 0 ? Transfer.MAX_AMOUNT_MINOR : maxAmount;
         var found = new ArrayList<Edge>();
         for (var direction : Direction.values()) {
-            int wanted = order == Selection.Order.ANY ? most - found.size() : most;
+            int wanted = order == Selection.Order.ANY ? edges - found.size() : edges;
             if (wanted > 0) {
-                var band = new Edges.Band(account, direction, minAmount, maxAmount, minTime, maxTime);
+                var band = new Edges.Band(account, direction, minAmount, largest, minTime, maxTime);
                 found.addAll(selector.apply(new Selection(band, order, wanted, forgottenThrough)));
             }
         }

@@ -1,8 +1,11 @@
 package ringwatch.pipeline.check.grade;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.check.Agenda;
 import ringwatch.store.Edge;
 import ringwatch.store.Ref;
 import ringwatch.store.Selection;
@@ -31,19 +34,46 @@ public record Period(Subject subject) {
                 <= Math.min(rules.recentWindowMicros(), rules.busyWindowMicros());
     }
 
-    /** Takes the refs of the account's legs or steps under test. */
-    public boolean isBusy(List<Edge> activity, long step, long otherStep) {
-        return isBusyThrough(Long.MAX_VALUE, activity, step, otherStep);
+    /** An account's activity, and its twins as far as they matter. */
+    public record Load(Subject subject, List<Edge> edges, Twins twins) {
+        /** Takes the refs of the account's legs or steps under test. */
+        public boolean isBusy(long step, long otherStep) {
+            return isBusyThrough(Long.MAX_VALUE, step, otherStep);
+        }
+
+        public boolean isBusyThrough(long timeMicros, long step, long otherStep) {
+            var all = new ArrayList<Edge>(edges.size());
+            var underTest = new ArrayList<Edge>(MOST_UNCOUNTED);
+            for (var edge : edges) {
+                if (edge.timeMicros() <= timeMicros) {
+                    all.add(edge);
+                    if (edge.ref() == step
+                            || edge.ref() == otherStep
+                            || Ref.position(edge.ref()) == subject.position()) {
+                        underTest.add(edge);
+                    }
+                }
+            }
+            return twins.once(all).size() - twins.once(underTest).size()
+                    > subject.policy().rules().busyLimit();
+        }
     }
 
-    public boolean isBusyThrough(long timeMicros, List<Edge> activity, long step, long otherStep) {
-        int counted = 0;
-        for (var edge : activity) {
-            boolean isUnderTest =
-                    edge.ref() == step || edge.ref() == otherStep || Ref.position(edge.ref()) == subject.position();
-            counted += !isUnderTest && edge.timeMicros() <= timeMicros ? 1 : 0;
-        }
-        return counted > subject.policy().rules().busyLimit();
+    /** With each edge as a payment, so the account may seem busier than it is. */
+    public Load unweighed(List<Edge> activity) {
+        return new Load(subject, activity, Twins.NONE);
+    }
+
+    /** It takes a round only if twins could decide whether the account is busy in a span that the question is for. */
+    public void weigh(Agenda agenda, Activity asked, List<Edge> activity, Consumer<Load> then) {
+        int limit = subject.policy().rules().busyLimit();
+        boolean isSure = activity.size() <= limit
+                || (asked.order() == Selection.Order.ANY && Twins.leastPayments(activity) > limit + MOST_UNCOUNTED);
+        Twins.among(
+                agenda,
+                subject,
+                isSure ? List.of() : Twins.alike(activity),
+                twins -> then.accept(new Load(subject, activity, twins)));
     }
 
     private Activity activity(long account, long amount, Selection.Order order) {

@@ -4,6 +4,8 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Rules;
@@ -11,6 +13,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.grade.Twins;
 import ringwatch.store.Edge;
 import ringwatch.store.Selection;
 
@@ -23,7 +26,11 @@ final class Parts {
 
     private final Part payment;
     private final List<Part> all = new ArrayList<>();
+    private List<Edge> edges = List.of();
     private Receipts.@Nullable Found earlier;
+
+    /** The earlier receipts, each payment once. Null if they are too many, or their twins were not read. */
+    private @Nullable List<Edge> earlierOnce;
 
     private Parts(Keys keys, Subject subject, Agenda agenda, Part payment) {
         this.payment = payment;
@@ -39,6 +46,7 @@ final class Parts {
     static Parts ofJudged(Keys keys, Subject subject, Agenda agenda, Undoings undoings, List<Edge> others) {
         var parts = new Parts(keys, subject, agenda, new Part(subject.transfer(), subject.position(), false, false));
         parts.all.add(parts.payment);
+        parts.edges = others;
         Part.read(agenda, subject, undoings, others, parts.all::add);
         return parts;
     }
@@ -56,11 +64,33 @@ final class Parts {
                 subject.forgottenThrough(),
                 subject.position());
         agenda.ask(keys.shard(payment.payer()), activity, found -> {
-            if (found.edges().size() <= MOST) {
+            if (Twins.leastPayments(found.edges()) <= MOST) {
+                parts.edges = found.edges();
                 Part.read(agenda, subject, undoings, found.edges(), parts.all::add);
+                parts.weighEarlier(agenda, subject);
             }
         });
         return parts;
+    }
+
+    /** Needed before a span is found unusual. An earlier receipt may also be the twin of a part that was stamped. */
+    void weighEarlier(Agenda agenda, Subject subject) {
+        var receipts = Objects.requireNonNull(earlier);
+        if (receipts.areTooMany() || receipts.isExempt()) {
+            return;
+        }
+        var both = Stream.concat(receipts.edges().stream(), edges.stream()).toList();
+        var amounts = receipts.edges().stream().map(Edge::amountMinor).collect(Collectors.toSet());
+        var alike = Twins.alike(both.stream()
+                .filter(edge -> amounts.contains(edge.amountMinor()))
+                .toList());
+        Twins.among(agenda, subject, alike, twins -> {
+            if (twins.once(receipts.edges()).size() <= MOST) {
+                earlierOnce = twins.once(both).stream()
+                        .filter(receipts.edges()::contains)
+                        .toList();
+            }
+        });
     }
 
     static long leastAmount(long amount) {
@@ -73,13 +103,13 @@ final class Parts {
 
     /** Those that pass on at least so much, the earliest first. */
     List<Span> spans(long leastIncome, boolean withUndone) {
-        if (Objects.requireNonNull(earlier).isExempt()) {
+        var once = Part.withoutTwins(all).toList();
+        if (Objects.requireNonNull(earlier).isExempt() || once.size() > MOST) {
             return List.of();
         }
         var account = payment.payer();
-        var counted = Part.withoutTwins(all)
-                .filter(part -> withUndone || !part.isUndone())
-                .toList();
+        var counted =
+                once.stream().filter(part -> withUndone || !part.isUndone()).toList();
         // By name, since two accounts may share a key.
         var in = counted.stream()
                 .filter(part -> part.payee().equals(account) && part.time() < payment.time())
@@ -95,8 +125,7 @@ final class Parts {
     }
 
     boolean isUnusual(Span span) {
-        var receipts = Objects.requireNonNull(earlier);
-        return !receipts.areTooMany() && span.income().compareTo(Part.sumOfEdges(receipts.edges())) > 0;
+        return earlierOnce != null && span.income().compareTo(Part.sumOfEdges(earlierOnce)) > 0;
     }
 
     private Span spanFrom(long start, List<Part> allIn, List<Part> allOut) {

@@ -1,12 +1,12 @@
 package ringwatch.pipeline.check.pass;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Evidence;
@@ -15,12 +15,13 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.grade.Twins;
 import ringwatch.pipeline.check.trail.FlowCheck;
 import ringwatch.store.Edge;
 
 /**
  * Judges a transfer that its {@link Screen} did not rule out. One round reads its parts. Only an unusual span that is neither sent
- * abroad nor a funnel takes up to two more, for a relay and a gathering.
+ * abroad nor a funnel takes up to two more, for a relay and a gathering. Receipts that may be twins take another.
  */
 final class PassSearch {
     private static final int SHARE_OF_ABROAD_AND_FUNNEL = 5;
@@ -35,6 +36,7 @@ final class PassSearch {
     private final long windowStart;
     private final Map<Part, Parts> feeds = new HashMap<>();
     private final List<Part> recentReceipts = new ArrayList<>();
+    private BigInteger earlierIncome = BigInteger.ZERO;
     private Receipts.@Nullable Found payee;
 
     /** Takes the edges of the transfer's other parts. */
@@ -70,6 +72,12 @@ final class PassSearch {
             agenda.finish(anyEvidence);
             return;
         }
+        parts.weighEarlier(agenda, subject);
+        agenda.defer(() -> grade(standing, anyEvidence));
+    }
+
+    private void grade(List<Span> standing, Evidence anyEvidence) {
+        var rules = subject.policy().rules();
         var unusual = standing.stream()
                 .filter(span -> !rules.isBelowFloor(Reason.PASS_THROUGH, subject.transfer()) && parts.isUnusual(span))
                 .toList();
@@ -87,10 +95,25 @@ final class PassSearch {
         spans.forEach(
                 span -> feeds.computeIfAbsent(span.feed(), feed -> Parts.of(keys, subject, agenda, undoings, feed)));
         var receipts = Objects.requireNonNull(payee);
-        var recent = receiptsByWindow().getOrDefault(true, List.of());
-        if (!spans.isEmpty() && !receipts.isExempt() && !receipts.areTooMany() && recent.size() >= GATHERED_PAYERS) {
-            Part.read(agenda, subject, undoings, recent, recentReceipts::add);
+        if (spans.isEmpty()
+                || receipts.isExempt()
+                || receipts.areTooMany()
+                || receipts.edges().stream().filter(this::isInWindow).count() < GATHERED_PAYERS) {
+            return;
         }
+        Twins.among(agenda, subject, Twins.alike(receipts.edges()), twins -> {
+            var once = twins.once(receipts.edges());
+            if (once.size() <= Parts.MOST) {
+                earlierIncome = Part.sumOfEdges(
+                        once.stream().filter(edge -> !isInWindow(edge)).toList());
+                Part.read(
+                        agenda,
+                        subject,
+                        undoings,
+                        once.stream().filter(this::isInWindow).toList(),
+                        recentReceipts::add);
+            }
+        });
     }
 
     private boolean isStrongAlone(Span span) {
@@ -116,21 +139,20 @@ final class PassSearch {
     }
 
     private List<Part> gathered() {
-        return Part.withoutTwins(recentReceipts)
+        return recentReceipts.stream()
                 .filter(part -> !part.isUndone()
                         && part.payee().equals(subject.transfer().payee()))
                 .toList();
     }
 
     private boolean isGathering(List<Part> gathered) {
-        var earlier = Part.sumOfEdges(receiptsByWindow().getOrDefault(false, List.of()));
+
         return gathered.stream().map(Part::payer).distinct().count() >= GATHERED_PAYERS
-                && Part.sum(gathered).compareTo(earlier) > 0;
+                && Part.sum(gathered).compareTo(earlierIncome) > 0;
     }
 
-    private Map<Boolean, List<Edge>> receiptsByWindow() {
-        return Objects.requireNonNull(payee).edges().stream()
-                .collect(Collectors.partitioningBy(edge -> edge.timeMicros() >= windowStart));
+    private boolean isInWindow(Edge edge) {
+        return edge.timeMicros() >= windowStart;
     }
 
     private Evidence evidence(Span span, List<Part> used) {

@@ -9,6 +9,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.grade.Description;
+import ringwatch.pipeline.check.grade.Twins;
 import ringwatch.store.Direction;
 import ringwatch.store.Edge;
 import ringwatch.store.Edges;
@@ -21,8 +22,9 @@ record Receipts(Name account, long minAmount, long minTime, long maxTime, long f
         implements Question<Receipts.Found> {
     record Found(
             List<Edge> edges, boolean isExempt, @Nullable String country) {
+        /** Whatever their twins. */
         boolean areTooMany() {
-            return edges.size() > Parts.MOST;
+            return edges.size() > Parts.MOST && Twins.leastPayments(edges) > Parts.MOST;
         }
     }
 
@@ -40,8 +42,10 @@ record Receipts(Name account, long minAmount, long minTime, long maxTime, long f
         return new Found(
                 maxTime < minTime
                         ? List.of()
-                        : edges.select(
-                                new Selection(band, Selection.Order.ANY, Parts.MOST + 1, forgottenThrough), position),
+                        : Twins.enoughFor(
+                                Parts.MOST + 1,
+                                most -> edges.select(
+                                        new Selection(band, Selection.Order.ANY, most, forgottenThrough), position)),
                 description.exempt(),
                 description.country());
     }

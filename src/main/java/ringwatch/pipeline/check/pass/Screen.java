@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Since;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.grade.Twins;
 import ringwatch.store.Direction;
 import ringwatch.store.Edge;
 import ringwatch.store.Edges;
@@ -19,6 +21,7 @@ import ringwatch.store.Selection;
  * an ordinary transfer costs, and mostly ends at the payer's out-list.
  *
  * @param through a position below the transfer's own
+ * @param mayExceed the asker counts the parts once it knows their twins, so an answer may have more edges than there may be parts
  */
 @WireId(450)
 record Screen(
@@ -29,7 +32,8 @@ record Screen(
         long time,
         long leastIncome,
         long forgottenThrough,
-        long through)
+        long through,
+        @Since(7) boolean mayExceed)
         implements Question<Screen.Result> {
     /** The sums are doubles, which cannot overflow. This keeps their rounding from ruling a span out. */
     private static final double SLACK = 1 + 1e-9;
@@ -54,7 +58,8 @@ record Screen(
                 transfer.timeMicros(),
                 rules.passMinMinor(),
                 subject.forgottenThrough(),
-                through);
+                through,
+                true);
     }
 
     Edges.Band band(Direction direction) {
@@ -69,7 +74,7 @@ record Screen(
                 minTime,
                 time,
                 Selection.Order.ANY,
-                Parts.MOST,
+                Parts.MOST + 1,
                 forgottenThrough,
                 through);
     }
@@ -88,16 +93,16 @@ record Screen(
 
     /** {@code selector} fills a selection from the payer's edges. */
     Result by(Function<Selection, List<Edge>> selector) {
-        var paid = select(selector, Direction.OUT, Parts.MOST);
-        if (paid.size() == Parts.MOST) {
+        var paid = select(selector, Direction.OUT, Parts.MOST + 1);
+        if (areTooMany(paid, List.of())) {
             return Result.TOO_MANY;
         }
         double least = leastFor((double) amount);
         if (mostIncome(paid, -1) < least) {
             return Result.NOTHING;
         }
-        var received = select(selector, Direction.IN, Parts.MOST - paid.size());
-        if (paid.size() + received.size() == Parts.MOST) {
+        var received = select(selector, Direction.IN, Parts.MOST + 1 - Twins.leastPayments(paid));
+        if (areTooMany(paid, received)) {
             return Result.TOO_MANY;
         }
         for (var start : received) {
@@ -135,21 +140,18 @@ record Screen(
 
     /** Whether two of these parts, or one and the transfer, have the same accounts and amount. */
     boolean mayHaveTwins(List<Edge> parts) {
-        for (int i = 0; i < parts.size(); i++) {
-            var part = parts.get(i);
-            boolean isRepeated = isLike(part, Direction.OUT, payee, amount);
-            for (int j = 0; j < i && !isRepeated; j++) {
-                isRepeated = isLike(parts.get(j), part.direction(), part.other(), part.amountMinor());
-            }
-            if (isRepeated) {
-                return true;
-            }
-        }
-        return false;
+        return Twins.leastPayments(withOwn(parts)) <= parts.size();
     }
 
-    private static boolean isLike(Edge edge, Direction direction, long other, long amountMinor) {
-        return edge.amountMinor() == amountMinor && edge.other() == other && edge.direction() == direction;
+    private boolean areTooMany(List<Edge> paid, List<Edge> received) {
+        return paid.size() + received.size() >= Parts.MOST
+                && (!mayExceed || Twins.leastPayments(withOwn(paid)) + Twins.leastPayments(received) > Parts.MOST);
+    }
+
+    private List<Edge> withOwn(List<Edge> parts) {
+        var all = new ArrayList<>(parts);
+        all.add(new Edge(Direction.OUT, payee, amount, time, 0));
+        return all;
     }
 
     /** The least income that so much outgo could pass on. */
@@ -157,8 +159,10 @@ record Screen(
         return Math.max((double) leastIncome, outgo * 100 / Span.MOST_PERCENT) / SLACK;
     }
 
-    private List<Edge> select(Function<Selection, List<Edge>> selector, Direction direction, int most) {
-        return selector.apply(new Selection(band(direction), Selection.Order.ANY, most, forgottenThrough));
+    private List<Edge> select(Function<Selection, List<Edge>> selector, Direction direction, int payments) {
+        return Twins.enoughFor(
+                payments,
+                most -> selector.apply(new Selection(band(direction), Selection.Order.ANY, most, forgottenThrough)));
     }
 
     /** The most that the payments after a time could pass on. */

@@ -121,7 +121,7 @@ final class EarlyWalk {
         public void ask(Agenda agenda, QuietLegs question, Consumer<QuietLegs.Found> then) {
             var known = reader.fromMemory(agenda, question, this::withRecent);
             if (known != null) {
-                then.accept(known);
+                then.accept(unlessDoubtful(known, known.edges()));
                 return;
             }
             var unweighed = new ArrayList<Edge>(0);
@@ -130,9 +130,15 @@ final class EarlyWalk {
             if (!hasFailed) {
                 agenda.ask(reader.keys().shard(question.account()), question, found -> {
                     unweighed.addAll(found.edges());
-                    then.accept(new QuietLegs.Found(unweighed, found.mayBeBusyLink()));
+                    then.accept(unlessDoubtful(found, unweighed));
                 });
             }
+        }
+
+        /** No transfer is read before the notice. */
+        private QuietLegs.Found unlessDoubtful(QuietLegs.Found found, List<Edge> edges) {
+            hasFailed |= !found.doubtful().isEmpty();
+            return new QuietLegs.Found(edges, found.mayBeBusyLink(), List.of());
         }
 
         /** For the selections of one account. */

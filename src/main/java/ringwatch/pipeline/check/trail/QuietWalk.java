@@ -4,11 +4,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
-import ringwatch.pipeline.check.grade.Standing;
+import ringwatch.pipeline.check.grade.Legs;
+import ringwatch.pipeline.check.grade.Twins;
 import ringwatch.pipeline.check.trail.Trail.Stage;
 import ringwatch.store.Edge;
 import ringwatch.store.Edges;
@@ -145,16 +148,22 @@ final class QuietWalk {
     /** Both questions go in one round. */
     private void goOnUnlessUndone(Trail trail) {
         var longer = new ArrayList<Trail>();
-        extend(trail, longer::addAll);
-        Standing.read(
-                agenda,
-                subject,
-                trail.ref,
-                leg -> agenda.add(() -> {
-                    if (!hasEnded && !leg.isUndone() && arrive(trail)) {
+        var undone = new ArrayList<Boolean>(1);
+        var onAnswer = Agenda.afterAll(
+                2,
+                () -> agenda.add(() -> {
+                    if (!hasEnded && !undone.getFirst() && arrive(trail)) {
                         longer.forEach(this::plan);
                     }
                 }));
+        extend(trail, found -> {
+            longer.addAll(found);
+            onAnswer.run();
+        });
+        new Legs(agenda, reader.keys(), subject).read(trail.ref, leg -> {
+            undone.add(leg.isUndone());
+            onAnswer.run();
+        });
     }
 
     /** Files a trail and tries it against the other heading's. Returns whether it is to be extended. */
@@ -230,9 +239,28 @@ final class QuietWalk {
             then.accept(List.of());
             return;
         }
-        reader.ask(agenda, questionFor(trail, bands), found -> {
+        ask(questionFor(trail, bands), Set.of(), found -> {
             halfOf(trail).mayMeet |= found.mayBeBusyLink();
             then.accept(longerTrails(trail, pastSeam, found.edges()));
+        });
+    }
+
+    /** Asks again once it has read the transfers of edges that may be twins. */
+    private void ask(QuietLegs question, Set<Long> read, Consumer<QuietLegs.Found> then) {
+        reader.ask(agenda, question, found -> {
+            if (read.containsAll(found.doubtful())) {
+                then.accept(found);
+                return;
+            }
+            var refs = new TreeSet<>(read);
+            refs.addAll(found.doubtful());
+            Twins.among(agenda, subject, refs, twins -> {
+                if (twins.pairs().size() == question.twins().size()) {
+                    then.accept(found);
+                } else {
+                    ask(question.with(twins), refs, then);
+                }
+            });
         });
     }
 
@@ -244,7 +272,8 @@ final class QuietWalk {
                 calm.limit(subject.policy().rules()),
                 scope.forgottenThrough(),
                 scope.position(),
-                calm);
+                calm,
+                List.of());
     }
 
     /** Past the seam, the judged transfer must follow on from the next leg by way of the legs that are left. */

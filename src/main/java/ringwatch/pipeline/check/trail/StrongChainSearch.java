@@ -11,6 +11,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.cluster.reads.Question.Lane;
 import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.grade.Legs;
 import ringwatch.pipeline.check.grade.Period;
 import ringwatch.pipeline.check.grade.Standing;
 import ringwatch.store.Direction;
@@ -98,17 +99,25 @@ final class StrongChainSearch {
     /** Reads the last leg of a trail that extends the chain, and lists the legs before it. */
     private void read(Chain chain, Trail trail, Consumer<Chain> ifItStands, Runnable then) {
         var longer = new ArrayList<Trail>();
-        if (trail.legs < legsWanted) {
-            listStrong(trail, longer, () -> {});
-        } else if (mayGrow(trail)) {
-            listAny(trail, longer, () -> {});
-        }
-        Standing.read(agenda, subject, trail.ref, leg -> {
+        var read = new ArrayList<Standing>(1);
+        var onAnswer = Agenda.afterAll(2, () -> {
+            var leg = read.getFirst();
             if (!leg.isUndone() && Witness.meet(leg.transfer(), chain.legs.getFirst())) {
                 var legs = Stream.concat(Stream.of(leg.transfer()), chain.legs.stream());
                 ifItStands.accept(new Chain(trail, legs.toList(), longer));
             }
             then.run();
+        });
+        if (trail.legs < legsWanted) {
+            listStrong(trail, longer, onAnswer);
+        } else if (mayGrow(trail)) {
+            listAny(trail, longer, onAnswer);
+        } else {
+            onAnswer.run();
+        }
+        new Legs(agenda, keys, subject).read(trail.ref, leg -> {
+            read.add(leg);
+            onAnswer.run();
         });
     }
 
@@ -117,19 +126,24 @@ final class StrongChainSearch {
     }
 
     private void listStrong(Trail trail, List<Trail> longer, Runnable then) {
-        agenda.ask(keys.shard(trail.account), period.activity(trail.account, trail.amount), activity -> {
-            for (var edge : activity.edges()) {
-                if (edge.direction() == Direction.IN
-                        && trail.awaits(edge.amountMinor(), edge.timeMicros())
-                        && period.isRecent(edge.timeMicros())
-                        && !period.isBusy(activity.edges(), trail.ref, edge.ref())
-                        && trail.mayEnter(edge.other(), scope)
-                        && edge.other() != scope.payee()) {
-                    longer.add(trail.then(edge.other(), edge.amountMinor(), edge.timeMicros(), edge.ref(), scope));
-                }
-            }
-            then.run();
-        });
+        var question = period.activity(trail.account, trail.amount);
+        agenda.ask(
+                keys.shard(trail.account),
+                question,
+                found -> period.weigh(agenda, question, found.edges(), load -> {
+                    for (var edge : load.edges()) {
+                        if (edge.direction() == Direction.IN
+                                && trail.awaits(edge.amountMinor(), edge.timeMicros())
+                                && period.isRecent(edge.timeMicros())
+                                && !load.isBusy(trail.ref, edge.ref())
+                                && trail.mayEnter(edge.other(), scope)
+                                && edge.other() != scope.payee()) {
+                            longer.add(
+                                    trail.then(edge.other(), edge.amountMinor(), edge.timeMicros(), edge.ref(), scope));
+                        }
+                    }
+                    then.run();
+                }));
     }
 
     private void listAny(Trail trail, List<Trail> longer, Runnable then) {

@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.grade.Legs;
 import ringwatch.pipeline.check.grade.Standing;
 
 /**
@@ -68,7 +69,7 @@ final class StrongRingSearch {
         }
     }
 
-    /** All its questions go in one round, and their answers come in order. */
+    /** Its first questions go in one round, and their answers come in order. */
     private void confirm(Join join) {
         int barredBefore = barred.size();
         var legs = join.legs();
@@ -81,14 +82,11 @@ final class StrongRingSearch {
             Strangers.ifPayerIsTrusted(
                     keys, subject, agenda, () -> strangers = new Strangers.Asked(keys, subject.position()));
         }
-        var ring = new ArrayList<Standing>();
-        legs.forEach(leg -> Standing.read(agenda, subject, leg.ref(), standing -> {
-            ring.add(standing);
-            if (ring.size() == legs.size()) {
-                ring.add(new Standing(subject.transfer(), false, false));
-                finishOrWalkAgain(ring, barredBefore, !strangers.equals(walkedWith));
-            }
-        }));
+        new Legs(agenda, keys, subject).readAll(legs.stream().map(Leg::ref).toList(), others -> {
+            var ring = new ArrayList<>(others);
+            ring.add(new Standing(subject.transfer(), false, false));
+            finishOrWalkAgain(ring, barredBefore, !strangers.equals(walkedWith));
+        });
     }
 
     private void finishOrWalkAgain(List<Standing> ring, int barredBefore, boolean mayBeAllTrusted) {

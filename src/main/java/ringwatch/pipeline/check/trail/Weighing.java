@@ -1,15 +1,14 @@
 package ringwatch.pipeline.check.trail;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Subject;
-import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Agenda;
 import ringwatch.pipeline.check.grade.Activity;
+import ringwatch.pipeline.check.grade.Legs;
 import ringwatch.pipeline.check.grade.Period;
 import ringwatch.pipeline.check.grade.Standing;
 import ringwatch.store.Selection;
@@ -62,7 +61,7 @@ final class Weighing {
             agenda.ask(
                     keys.shard(out.payer()),
                     period.activity(out.payer(), out.amount()),
-                    activity -> hasFailed |= period.isBusy(activity.edges(), in.ref(), out.ref()));
+                    activity -> hasFailed |= period.unweighed(activity.edges()).isBusy(in.ref(), out.ref()));
         }
         ifAllStand(witness -> {
             if (witness.isPath()) {
@@ -98,15 +97,12 @@ final class Weighing {
 
     /** Answers are used in the order of their questions, so all others are in by then. */
     private void ifAllStand(Consumer<Witness> then) {
-        var transfers = new ArrayList<Transfer>();
-        var others = legs.subList(0, legs.size() - 1);
-        others.forEach(leg -> Standing.read(agenda, subject, leg.ref(), standing -> {
-            hasFailed |= standing.isUndone();
-            transfers.add(standing.transfer());
-            if (transfers.size() == others.size() && !hasFailed) {
-                transfers.add(subject.transfer());
-                then.accept(new Witness(transfers, subject.position()));
+        var others = legs.subList(0, legs.size() - 1).stream().map(Leg::ref).toList();
+        new Legs(agenda, keys, subject).readAll(others, read -> {
+            if (!hasFailed && read.stream().noneMatch(Standing::isUndone)) {
+                var transfers = Stream.concat(read.stream().map(Standing::transfer), Stream.of(subject.transfer()));
+                then.accept(new Witness(transfers.toList(), subject.position()));
             }
-        }));
+        });
     }
 }

@@ -188,6 +188,22 @@ class MuleOracleTest {
         assertThat(shapes).contains("weak by 1 + 0", "weak by 2 + 0", "weak by 1 + 1", "weak by 0 + 1");
     }
 
+    @Test
+    void agreesOnStrengthWherePaymentsAreAlsoImported() {
+        var shapes = new HashSet<String>();
+        for (long seed = 0; seed < WORLDS / 2; seed++) {
+            var world = new World(seed, new EnumMap<>(Reason.class), seed % 4 == 0 ? 2 : 0);
+            world.isGraded = true;
+            world.hasTwins = true;
+            world.startsEarly = seed % 3 == 0;
+            world.save(world.anyGradedRules());
+            world.run();
+            shapes.addAll(world.shapes);
+        }
+
+        assertThat(shapes).contains("strong by 1 + 0", "strong by 2 + 0", "weak by 2 + 0");
+    }
+
     /** Flags, links, rejections and void legs all come between the base and the transfer. */
     @Test
     void agreesAfterAHeadStart() {
@@ -253,6 +269,7 @@ class MuleOracleTest {
         private boolean liftsExemptions;
         private int adopted;
         private boolean isGraded;
+        private boolean hasTwins;
         private boolean startsEarly;
         private final LogTail tail;
         private final LongArrayList voids = new LongArrayList();
@@ -517,6 +534,14 @@ class MuleOracleTest {
         }
 
         private void save(Event event) {
+            if (hasTwins && event instanceof Event.Live(var payment)) {
+                Graded.anyCopies(random, payment, random.nextInt(20)).forEach(this::saveAlone);
+            } else {
+                saveAlone(event);
+            }
+        }
+
+        private void saveAlone(Event event) {
             var saved = graph.save(event);
             oracle.add(saved);
             log.add(saved);

@@ -19,6 +19,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules.Field;
 import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Graded;
 
 /** Compares the check with the oracle on every transfer of seeded small worlds, with and without a head start. */
@@ -124,6 +125,11 @@ final class PassAgreementTest {
             var subject = withTwins && random.nextInt(4) == 0
                     ? books.payTwice(account(), account(), amount, time)
                     : books.pay(account(), account(), amount, time);
+            if (withTwins && random.nextInt(4) == 0) {
+                var other = new Transfer(
+                        Name.of("C" + paid.size()), Name.of(account()), Name.of(account()), amount, time, false, null);
+                Graded.anyCopies(random, other, random.nextInt(span)).forEach(books::save);
+            }
             if (withTwins && random.nextInt(6) == 0) {
                 books.imports("south:" + subject.transfer().id(), subject.transfer());
             }

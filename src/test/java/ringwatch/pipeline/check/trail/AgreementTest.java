@@ -20,8 +20,8 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
-import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
+import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.check.lists.ListCache;
 import ringwatch.tools.oracle.Oracle;
@@ -156,6 +156,21 @@ final class AgreementTest {
         }
     }
 
+    @Test
+    void agreesOnStrengthWherePaymentsAreAlsoImported() {
+        IntStream.range(0, GRAPHS / 3).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4));
+            trial.isGraded = true;
+            trial.hasTwins = true;
+            trial.cachesLists = seed % 4 == 1;
+            trial.keptPositions = seed % 4 == 0 ? 40L + seed % 160 : Long.MAX_VALUE;
+            trial.addGraph(Stream.iterate(0, n -> n + 1).map(n -> "A" + n), true);
+            trial.compare(_ -> true);
+        });
+
+        assertThat(seen).containsKeys("strong RING of 5 at 3", "weak RING of 5 at 3", "strong HIGH_RISK_FLOW of 4");
+    }
+
     /** Accounts that share a key look busier than they are, so a finding may pass for weak. */
     @Test
     void strongEvidenceIsTrueWhenAccountsShareKeys() {
@@ -190,6 +205,7 @@ final class AgreementTest {
         private final List<Subject> subjects = new ArrayList<>();
 
         private boolean isGraded;
+        private boolean hasTwins;
         private boolean cachesLists;
         private boolean mayUnderrate;
         private long keptPositions = Long.MAX_VALUE;
@@ -215,13 +231,23 @@ final class AgreementTest {
                 if (random.nextInt(12) == 0) {
                     changeTheWorld(graph, Name.of(names.get(random.nextInt(names.size()))), withExemptions);
                 }
-                var subject = bank.pay(
-                        names.get(payment.payer()),
-                        names.get(payment.payee()),
+                var transfer = new Transfer(
+                        Name.of("T" + (subjects.size() + 1)),
+                        Name.of(names.get(payment.payer())),
+                        Name.of(names.get(payment.payee())),
                         payment.amount(),
                         payment.time(),
+                        false,
                         random.nextInt(4) == 0 ? null : Bank.RISKY);
-                oracle.add(new Saved(subject.position(), new Event.Live(subject.transfer())));
+                var subject = pay(
+                        hasTwins
+                                ? Graded.anyCopies(
+                                        random,
+                                        transfer,
+                                        graph.payments
+                                                .get(random.nextInt(graph.payments.size()))
+                                                .time())
+                                : List.of(new Event.Live(transfer)));
                 subjects.add(subject);
                 if (cachesLists && random.nextInt(3) == 0) {
                     bank.cacheLists(random.nextInt(100));
@@ -234,6 +260,18 @@ final class AgreementTest {
                             new Cutoff(subject.position() + 1, subject.position() - keptPositions, 0, 0, 0, 0, 0)));
                 }
             }
+        }
+
+        private Subject pay(List<Event.Payment> copies) {
+            var live = new ArrayList<Subject>();
+            for (var copy : copies) {
+                var saved = bank.save(copy);
+                oracle.add(saved);
+                if (copy instanceof Event.Live) {
+                    live.add(bank.graph.subjectOf(saved));
+                }
+            }
+            return live.getFirst();
         }
 
         void tellOfEveryLeg() {

@@ -67,6 +67,18 @@ final class HeadStartTest {
                 .contains("strong RING", "weak RING", "strong HIGH_RISK_FLOW", "weak HIGH_RISK_FLOW", "told weak");
     }
 
+    @Test
+    void agreesOnStrengthWherePaymentsAreAlsoImported() {
+        IntStream.range(0, GRAPHS / 6).parallel().forEach(seed -> {
+            var trial = new Trial(seed, new Keys(seed, 4), true, true);
+            trial.hasTwins = true;
+            trial.cachesLists = seed % 4 == 0;
+            trial.run();
+        });
+
+        assertThat(seen).contains("strong RING", "weak RING", "told weak");
+    }
+
     /** The cache is at the base when a search begins, and beyond it once the notice has come. */
     @Test
     void agreesWhileListsAreCached() {
@@ -319,6 +331,7 @@ final class HeadStartTest {
         private final List<Long> voids = new ArrayList<>();
         private final List<Name> recentIds = new ArrayList<>();
         private long lastPosition;
+        private boolean hasTwins;
         private boolean cachesLists;
         private int roundsUnsaved;
 
@@ -350,7 +363,13 @@ final class HeadStartTest {
                 for (int tick = 0; cachesLists && tick < 5; tick++) {
                     bank.cacheLists(random.nextInt(60));
                 }
-                judge(lastPosition, saveAll(graph.payments.subList(from, to)));
+                long base = lastPosition;
+                var subjects = saveAll(graph.payments.subList(from, to));
+                judge(base, subjects);
+                subjects.stream()
+                        .map(Subject::transfer)
+                        .filter(_ -> hasTwins && random.nextBoolean())
+                        .forEach(paid -> save(new Event.History(paid.under(Name.of("south:" + paid.id())))));
             }
         }
 

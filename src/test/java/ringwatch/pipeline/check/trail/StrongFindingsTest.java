@@ -55,6 +55,33 @@ final class StrongFindingsTest {
         assertThat(strengthOf(bank.ring(bank.pay("C", "A", 1000, HOUR + 3)))).isEqualTo(strength);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, strong", "6, weak"})
+    void aPaymentThatIsAlsoImportedMakesAnAccountBusyOnce(int others, String strength) {
+        imports(bank.pay("A", "B", 1000, 0));
+        for (int i = 0; i < others; i++) {
+            imports(bank.pay("PAYER", "B", 1000, 1 + i));
+        }
+        imports(bank.pay("B", "C", 950, DAY));
+
+        assertThat(strengthOf(bank.ring(bank.pay("C", "A", 900, 2 * DAY)))).isEqualTo(strength);
+    }
+
+    @Test
+    void theImportedCopyOfARejectedPaymentMakesNoRingStrong() {
+        var first = bank.pay("A", "B", 1000, 0);
+        imports(first);
+        bank.save(Graded.reject(first));
+        bank.pay("B", "C", 950, DAY);
+
+        assertThat(strengthOf(bank.ring(bank.pay("C", "A", 900, 2 * DAY)))).isEqualTo("weak");
+    }
+
+    private void imports(Subject paid) {
+        bank.save(new Event.History(
+                paid.transfer().under(Name.of("south:" + paid.transfer().id()))));
+    }
+
     /** Both A and B are padded, and a ring may have one crowded account. */
     @ParameterizedTest
     @CsvSource({

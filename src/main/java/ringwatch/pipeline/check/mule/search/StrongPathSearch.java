@@ -13,8 +13,8 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
 import ringwatch.pipeline.check.Agenda;
+import ringwatch.pipeline.check.grade.Legs;
 import ringwatch.pipeline.check.grade.Period;
-import ringwatch.pipeline.check.grade.Standing;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.Leg;
 import ringwatch.pipeline.check.mule.filter.Level;
@@ -116,7 +116,7 @@ final class StrongPathSearch extends PathSearch {
     private void stepByTransfers(Path payee, Kind kind) {
         list(keys.key(payee.end()), kind, activity -> {
             lastSteps(kind, activity, Period.NO_STEP).forEach(only -> takeLast(payee, only));
-            for (var first : activity) {
+            for (var first : activity.edges()) {
                 if (isStep(kind, activity, first, Period.NO_STEP)
                         && neighbours().everHas(first.other())
                         && neighbours().has(first.other(), subject.forgottenThrough(), position)) {
@@ -126,9 +126,9 @@ final class StrongPathSearch extends PathSearch {
         });
     }
 
-    private void stepOn(Path payee, Kind kind, Edge first, List<Edge> middle) {
+    private void stepOn(Path payee, Kind kind, Edge first, Period.Load middle) {
         var lastSteps = lastSteps(kind, middle, first.ref());
-        boolean mayLink = kind == Kind.CLOSE_TIES && !period.isBusy(middle, first.ref(), Period.NO_STEP);
+        boolean mayLink = kind == Kind.CLOSE_TIES && !middle.isBusy(first.ref(), Period.NO_STEP);
         if (mayLink || !lastSteps.isEmpty()) {
             take(
                     payee,
@@ -142,32 +142,44 @@ final class StrongPathSearch extends PathSearch {
         }
     }
 
-    private void list(long account, Kind kind, Consumer<List<Edge>> then) {
+    private void list(long account, Kind kind, Consumer<Period.Load> then) {
         var question =
                 kind == Kind.CLOSE_TIES ? period.activity(account, 0) : period.earliestActivity(account, muleMoney);
         var lists = listsOf(account);
+        Consumer<List<Edge>> weigh = edges -> {
+            if (kind == Kind.CLOSE_TIES || edges.stream().anyMatch(this::mayComeFromMule)) {
+                period.weigh(agenda, question, edges, then);
+            } else {
+                then.accept(period.unweighed(edges));
+            }
+        };
         agenda.add(() -> {
             if (lists == null) {
-                agenda.ask(keys.shard(account), question, found -> then.accept(found.edges()));
+                agenda.ask(keys.shard(account), question, found -> weigh.accept(found.edges()));
             } else {
-                then.accept(question.by(lists::select));
+                weigh.accept(question.by(lists::select));
             }
         });
     }
 
+    private boolean mayComeFromMule(Edge edge) {
+        return edge.direction() == Direction.IN
+                && (filters.table().mayBeMule(edge.other()) || neighbours().everHas(edge.other()));
+    }
+
     /** As far as the account can tell whose activity this is, which is the one nearer to the payee. */
-    private boolean isStep(Kind kind, List<Edge> activity, Edge edge, long stepBefore) {
+    private boolean isStep(Kind kind, Period.Load activity, Edge edge, long stepBefore) {
         return switch (kind) {
-            case CLOSE_TIES -> period.isRecent(edge.timeMicros()) && !period.isBusy(activity, edge.ref(), stepBefore);
+            case CLOSE_TIES -> period.isRecent(edge.timeMicros()) && !activity.isBusy(edge.ref(), stepBefore);
             case MULE_MONEY ->
                 edge.direction() == Direction.IN
                         && edge.amountMinor() >= muleMoney
-                        && !period.isBusyThrough(edge.timeMicros(), activity, edge.ref(), stepBefore);
+                        && !activity.isBusyThrough(edge.timeMicros(), edge.ref(), stepBefore);
         };
     }
 
-    private List<Edge> lastSteps(Kind kind, List<Edge> activity, long stepBefore) {
-        return activity.stream()
+    private List<Edge> lastSteps(Kind kind, Period.Load activity, long stepBefore) {
+        return activity.edges().stream()
                 .filter(edge -> isStep(kind, activity, edge, stepBefore)
                         && filters.table().mayBeMule(edge.other()))
                 .toList();
@@ -179,7 +191,7 @@ final class StrongPathSearch extends PathSearch {
 
     /** Gives the path with the edge's transfer, and the account at its far end, unless it is undone or another account's. */
     private void take(Path path, Edge edge, BiConsumer<Path, Name> then) {
-        agenda.add(() -> Standing.read(agenda, subject, edge.ref(), standing -> {
+        agenda.add(() -> new Legs(agenda, keys, subject).read(edge.ref(), standing -> {
             var leg = Leg.of(standing.transfer(), Ref.position(edge.ref()));
             boolean isPaid = edge.direction() == Direction.IN;
             if (path.end().equals(isPaid ? leg.payee() : leg.payer()) && !standing.isUndone()) {
