@@ -17,7 +17,7 @@ The old rule gave up once two others lacked the entries, "since with fewer in re
 | Wait longer | Any time is too short for a machine under repair |
 | Never give up | A member whose segment the others have trimmed would need an operator, while four run |
 | Wait for every node | A dead spare would hold up a start that the guard lets pass |
-| **Wait for whom the guard would** | Chosen. Giving up sooner never brought the log back sooner |
+| **Wait for whom the guard would** | Chosen. Giving up sooner never brought the log back sooner, [with five seats](bugs/cluster/a-rotten-segment-made-six-wait.md) |
 
 So a member gives up once three that count lack the entries, or all other members lack them or are declared lost. It takes the seats from the others' reports.
 If some node has seen further than every log in reach, or a member is declared lost, the seats may have moved, and it waits for every node. `status` names them, and `nodes lost` works as for the guard.

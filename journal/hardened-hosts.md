@@ -23,7 +23,7 @@ A marker that stays would let three emptied members go on with the two others' l
 | A flag for the first start | It stays in a unit or a pod's description just as the marker does |
 | A marker that cannot be deleted lapses a day after `init` | Chosen. The time is in the file, since a mounted secret gets a new date at each start |
 
-So on its first day a cluster with read-only markers does not notice the loss of three disks or more. The node's log asks for the marker's removal once the log has begun.
+[That was replaced](founding-once.md). On its first day a cluster with read-only markers does not notice the loss of three disks or more. The node's log asks for the marker's removal once the log has begun.
 
 ## Addresses
 

@@ -11,6 +11,7 @@ import ringwatch.cluster.mesh.NodeStatus;
 import ringwatch.cluster.mesh.Presence;
 import ringwatch.cluster.parcel.ParcelPost;
 import ringwatch.cluster.placement.PlacementController;
+import ringwatch.cluster.placement.SixthSeat;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.check.Check;
 import ringwatch.pipeline.write.Checkpointer;
@@ -37,6 +38,7 @@ final class Readiness {
     private final ParcelPost parcels;
     private final List<Check> checks;
     private final SeatWatch seatWatch;
+    private final SixthSeat sixthSeat;
     private int barriersLeft;
     private boolean hasBeenReady;
     private boolean stopping;
@@ -77,6 +79,7 @@ final class Readiness {
         this.follower = follower;
         this.writer = writer;
         this.checks = checks;
+        this.sixthSeat = new SixthSeat(id, presence::seated);
         this.seatWatch = new SeatWatch(machine.log(), clock.getAsLong());
     }
 
@@ -105,6 +108,7 @@ final class Readiness {
         if (!outbox.isInTouch()) {
             returnedNanos = OptionalLong.of(clock.getAsLong());
             missedThrough = OptionalLong.empty();
+            sixthSeat.onAway();
         } else if (missedThrough.isEmpty()) {
             missedThrough = OptionalLong.of(ledger.index());
         }
@@ -121,7 +125,7 @@ final class Readiness {
         boolean logGoesOn = outbox.isInTouch() || presence.anyCanCheck();
         boolean seatStandsStill = seatWatch.standsStill(hasSeat, logGoesOn, clock.getAsLong());
         if (stopping) {
-            return "This node is stopping";
+            return NodeStatus.STOPPING;
         } else if (seatStandsStill) {
             return NodeStatus.LOG_STANDS_STILL;
         } else if (placement.standsStill(id)) {
@@ -150,6 +154,8 @@ final class Readiness {
             return "This node waits for the others to warm up";
         } else if (isReturning()) {
             return canDecide() ? NodeStatus.WRITER_IS_BEHIND : "This node is working off what it has missed";
+        } else if (sixthSeat.isAwaited(ledger.placement(), clock.getAsLong())) {
+            return NodeStatus.AWAITS_SIXTH_SEAT;
         }
         return "";
     }

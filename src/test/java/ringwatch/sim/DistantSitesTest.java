@@ -66,8 +66,8 @@ class DistantSitesTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void inFormat5ASiteThatIsAwayLendsOneOfItsTwoSeatsSoThatAnotherMemberMayStall(long seed) {
-        var hub = SimulatedCluster.inFormat(5, seed, FOURTEEN);
+    void aSiteThatIsAwayGivesUpOneOfItsTwoSeatsSoThatAnotherMemberMayStall(long seed) {
+        var hub = SimulatedCluster.withSeed(seed, FOURTEEN);
         hub.network.moveApart(FOURTEEN.sites(), ONE_WAY_NANOS, LINE_BYTES_PER_SECOND);
         var seats = hub.log.seats();
         var site = siteOf(hub, hub.hosts.get(hub.leader().id % 3 == 0 ? 1 : 0));

@@ -11,13 +11,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.wire.Formats;
+import ringwatch.node.Node;
 
 /** The log has six seats where it can, five while a site is away, and four once one of five is declared lost. */
 class SeatCountTest {
     @ParameterizedTest
-    @CsvSource({"6, abcabc, 6", "6, aaaaaa, 6", "6, abcde, 5", "6, ababab, 5", "6, aaabbbc, 5", "5, abcabc, 5"})
-    void aSixthSeatNeedsFormat6AndMustBeNoSitesThird(int format, String sites, int seats) {
-        var hub = SimulatedCluster.inFormat(format, 1, shape(sites, 0));
+    @CsvSource({"abcabc, 6", "aaaaaa, 6", "abcde, 5", "ababab, 5", "aaabbbc, 5"})
+    void aSixthSeatMustBeNoSitesThird(String sites, int seats) {
+        var hub = SimulatedCluster.withSeed(1, shape(sites, 0));
+
         assertThat(hub.log.seats()).hasSize(seats);
 
         hub.runFor(ofSeconds(5));
@@ -104,6 +106,37 @@ class SeatCountTest {
 
         wake.run();
         hub.runUntil("it has its seat", () -> hub.log.seats().contains(late.id));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"abcabc, 0", "abcabcabc, 0", "abcabcabc, 6"})
+    void aSiteThatReturnsIsNotReadyUntilTheLogHasSixSeats(String sites, int logOnly) {
+        var hub = SimulatedCluster.withSeed(1, shape(sites, logOnly));
+        var site = siteOf(hub, hub.hosts.get((hub.leader().id + 1) % 3));
+        var mend = hub.faults.cutOff(site, hub.hosts, Faults.Way.BOTH);
+        hub.runFor(ofSeconds(5));
+        assertThat(hub.log.seats()).hasSize(5);
+
+        mend.run();
+        hub.runUntil("the site is ready", () -> site.stream().allMatch(Host::isReady));
+
+        assertThat(hub.log.seats()).hasSize(6);
+        hub.healAndCheck();
+    }
+
+    /** It may be the first of all, and after the stop of five members one of them could not stay dead. */
+    @Test
+    void aSiteThatIsStoppedInOrderKeepsBothSeats() {
+        var hub = SimulatedCluster.withSeed(1, shape("abcabc", 0));
+
+        for (var host : siteOf(hub, hub.hosts.get((hub.leader().id + 1) % 3))) {
+            host.call(node -> ((Node) node).stop().thenApply(_ -> true), _ -> {});
+            hub.runFor(ofSeconds(1));
+            hub.faults.kill(host);
+        }
+        hub.runFor(ofSeconds(20));
+
+        assertThat(hub.log.seats()).hasSize(6);
     }
 
     /** Its disk may still be needed, if two others are lost for good. */

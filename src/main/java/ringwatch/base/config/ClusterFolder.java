@@ -101,7 +101,7 @@ public final class ClusterFolder implements AdminAccess {
                 issueCertificates(config);
             }
             for (var member : config.members()) {
-                write(foundingMarker(member.id()), (Instant.now() + "\n").getBytes(UTF_8), PUBLIC);
+                write(foundingMarker(member.id()), new byte[0], PUBLIC);
             }
             return config;
         } catch (IOException e) {

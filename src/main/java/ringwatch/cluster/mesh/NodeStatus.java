@@ -59,6 +59,12 @@ public record NodeStatus(
     public static final String LOG_STANDS_STILL =
             "This node's part of the log stands still while the log goes on. The volume of log/ may hang, or its port be cut off";
 
+    /** The one problem for which the log keeps the seats of a site that has fallen silent. */
+    public static final String STOPPING = "This node is stopping";
+
+    /** The one problem with which a node is given a seat. */
+    public static final String AWAITS_SIXTH_SEAT = "This node waits until the log has its sixth member";
+
     /** Of a node that runs this release. */
     public NodeStatus(
             int id,

@@ -200,11 +200,7 @@ public final class PlacementController {
         propose.accept(new Proposal.Place(next));
     }
 
-    /** A placement of format 5 has no lost nodes. There a declaration stays with each node, and a site counts until its nodes are removed. */
     private Set<Integer> lostByNow() {
-        if (ledger.format() < 6) {
-            return Set.of();
-        }
         var lost = new TreeSet<>(declaredLost.keepFresh(loop.nowNanos()));
         lost.addAll(ledger.placement().lost());
         presence.statuses().forEach(status -> lost.remove(status.id()));
@@ -280,7 +276,14 @@ public final class PlacementController {
 
         @Override
         public boolean isUp(int node) {
-            return presence.isUp(node) && !standsStill(node);
+            return (presence.isUp(node) || (!presence.isSilent(node) && hasSaid(node, NodeStatus.AWAITS_SIXTH_SEAT)))
+                    && !standsStill(node);
+        }
+
+        private boolean hasSaid(int node, String problem) {
+            return presence.lastStatus(node)
+                    .filter(status -> status.problem().startsWith(problem))
+                    .isPresent();
         }
 
         @Override
@@ -294,10 +297,10 @@ public final class PlacementController {
             return !presence.isSilent(node) && !isUp(node) && !isOverdue(node);
         }
 
-        /** A site that has not been heard yet may just be the last to start. */
+        /** A site that has not been heard yet may just be the last to start, and one that was stopped the first to stop. */
         @Override
         public long siteAwayNanos(int node) {
-            if (presence.lastStatus(node).isEmpty() || !presence.isSilent(node)) {
+            if (presence.lastStatus(node).isEmpty() || !presence.isSilent(node) || hasSaid(node, NodeStatus.STOPPING)) {
                 return 0;
             }
             var sites = ledger.placement().sites();
@@ -306,11 +309,6 @@ public final class PlacementController {
                     .mapToLong(member -> presence.awayNanos(member.id()))
                     .min()
                     .orElse(0);
-        }
-
-        @Override
-        public boolean mayHaveSixSeats() {
-            return ledger.format() >= 6;
         }
 
         @Override

@@ -45,9 +45,6 @@ final class Rebalance {
         /** For how long its whole site has been silent. */
         long siteAwayNanos(int node);
 
-        /** Nodes of format 5 know only five. */
-        boolean mayHaveSixSeats();
-
         boolean leads(int node);
 
         boolean takesCopies(int node);

@@ -22,9 +22,6 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
     /** Giving up the sixth seat copies nothing, so it waits only until each node of the site has missed a routine ping. */
     private static final long DROP_NANOS = Nanos.millis(400);
 
-    /** A site that has been silent for so long lends one of its two seats of five. Its copies are waited for much longer. */
-    private static final long LEND_NANOS = Nanos.seconds(5);
-
     List<Integer> next() {
         var seats = new ArrayList<>(withoutAbsentSeat());
         replace(seats, node -> state.isGone(node) || current.retired().contains(node));
@@ -36,7 +33,7 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
         if (isAtRest(seats) && !sites.allowsSix(seats)) {
             dropSixth(seats, node -> sites.count(seats, sites.of(node)) > Sites.MOST_IN_ONE && !state.leads(node));
         }
-        if (isAtRest(seats) && state.mayHaveSixSeats()) {
+        if (isAtRest(seats)) {
             addSixth(seats);
         }
         if (isAtRest(seats) && seats.stream().allMatch(state::isUp)) {
@@ -102,14 +99,10 @@ record Reseating(Placement current, Sites sites, Rebalance.Nodes state, Set<Inte
         }
     }
 
-    /**
-     * Takes a seat from a site that has too many, but not the leader's. For a site that is away, two of five are too many: every commit then
-     * waits for all three other members, and none of those could restart.
-     */
+    /** Takes a seat from a site that has too many, but not the leader's. */
     private void spreadOne(List<Integer> seats) {
         seats.stream()
-                .filter(node -> sites.count(seats, sites.of(node))
-                        > (state.siteAwayNanos(node) > LEND_NANOS ? 1 : Sites.MOST_IN_ONE))
+                .filter(node -> sites.count(seats, sites.of(node)) > Sites.MOST_IN_ONE)
                 .filter(node -> !state.leads(node))
                 .min(Comparator.comparing(state::isUp).thenComparing(current::isLogOnly))
                 .ifPresent(from -> spares(seats, from)

@@ -124,7 +124,7 @@ public final class NodeProcess {
                     self.id(),
                     logFolder,
                     tls,
-                    Founding.marker(folder.foundingMarker(self.id())),
+                    Founding.of(folder.foundingMarker(self.id()), data),
                     NodeProcess::halt);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> onTerminated(ratis), "stop"));
             // An empty or old disk knows of no removal until it has caught up.

@@ -160,11 +160,6 @@ final class PaperCluster implements Rebalance.Nodes {
     }
 
     @Override
-    public boolean mayHaveSixSeats() {
-        return true;
-    }
-
-    @Override
     public boolean isUp(int node) {
         return !down.contains(node);
     }

@@ -1,14 +1,13 @@
 package ringwatch.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +35,7 @@ class HardenedHostIT {
     Path scratch;
 
     @Test
-    void nodesFoundAClusterAndFindOneThatHasMoved() throws Exception {
+    void nodesFoundAClusterOnceAndFindOneThatHasMoved() throws Exception {
         try (var cluster = new LocalCluster(scratch, NODES)) {
             var hosts = String.join(",", names.stream().map(name -> name.host).toList());
             cluster.run("init", "--hosts", hosts, "--base-port", cluster.basePort())
@@ -46,6 +45,12 @@ class HardenedHostIT {
             for (int node = 0; node < NODES; node++) {
                 nodes.add(start(
                         cluster, node, "--data", scratch.resolve("data-" + node).toString()));
+            }
+            for (int node = 0; node < NODES; node++) {
+                awaitTheRefusalToBegin(cluster, nodes.get(node));
+            }
+            for (int node = 0; node < NODES; node++) {
+                Files.createFile(scratch.resolve("data-" + node).resolve("found"));
             }
             for (int node = 0; node < NODES; node++) {
                 cluster.awaitReady(node);
@@ -59,14 +64,31 @@ class HardenedHostIT {
             cluster.provoke();
             nodes.get(4).process().destroyForcibly().waitFor();
             place("127.0.0.2", 4);
-            var made = Instant.now().minus(Duration.ofHours(25));
-            Files.writeString(cluster.folder().foundingMarker(4), made.toString());
-            var moved = start(cluster, 4, "--data", scratch.resolve("new-disk").toString());
+            nodes.set(4, start(cluster, 4, "--data", scratch.resolve("new-disk").toString()));
+
             cluster.awaitReady(4);
             assertDecides(cluster, 4, "T2");
-            assertThat(Files.readString(moved.out()) + Files.readString(moved.err()))
-                    .contains("no longer lets this node begin a log");
+
+            for (var node : nodes) {
+                node.process().destroyForcibly().waitFor();
+            }
+            for (int node = 0; node < NODES; node++) {
+                var volume = Files.createDirectory(scratch.resolve("empty-" + node));
+                Files.createFile(volume.resolve("found"));
+                nodes.set(node, start(cluster, node, "--data", volume.toString()));
+            }
+            for (var node : nodes) {
+                awaitTheRefusalToBegin(cluster, node);
+            }
         }
+    }
+
+    private static void awaitTheRefusalToBegin(LocalCluster cluster, LocalCluster.Running node)
+            throws InterruptedException {
+        cluster.await(
+                "a node's word that the folders are empty",
+                () -> (contentOf(node.out().toFile()) + contentOf(node.err().toFile()))
+                        .contains("create the file `found`"));
     }
 
     private static void assertDecides(LocalCluster cluster, int node, String id) {

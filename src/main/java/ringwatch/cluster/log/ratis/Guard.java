@@ -125,7 +125,9 @@ final class Guard {
         if (gate.isOpen() && replica.leader() != ReplicatedLog.NOBODY && replica.isSeated()) {
             unseated = false;
             sinceLeader.reset();
-        } else if ((isNamed || !unseated) && context.witness().isTold() && isDue()) {
+        } else if (context.witness().isTold()
+                && isDue()
+                && (isNamed || !unseated || replica.rpc().inbox().wasAskedToVote())) {
             round(replica, named, isNamed);
             sinceRound.reset();
         }
@@ -145,6 +147,9 @@ final class Guard {
         var survey = survey(inbox.report(), named, GuardRule.NO_FENCE);
         var ruling = survey.rule(seating);
         noteSeat(survey);
+        if (survey.needsALeaverToStand()) {
+            inbox.standForTheOldSeats();
+        }
         if (gate.counts() || (!seating.holds(context.node()) && !isNamed)) {
             waitingFor = List.of();
             return;
@@ -177,7 +182,8 @@ final class Guard {
                 waitFor(
                         nodes,
                         ruling,
-                        "The log waits, since the folders of nodes {} are empty and the cluster is not new. Put their data back, or restore a backup");
+                        "The log waits, since the folders of nodes {} are empty and the cluster is not new. Put their data back, or restore a backup."
+                                + " Only if it has never run and its settings are read-only, create the file `found` in each running node's data folder");
             case GuardRule.Outdated(var witnesses, var unheard) -> {
                 waitingFor = unheard;
                 complain(
@@ -188,7 +194,7 @@ final class Guard {
         }
     }
 
-    /** Without a leader's word a move may yet be undone, and this member be needed. */
+    /** Without a leader's word a move may yet be undone, and this member be needed. With it too, which a request for its vote shows. */
     private void noteSeat(GuardRule survey) {
         unseated = !seating.holds(context.node())
                 && survey.others().values().stream().anyMatch(GuardReport::leads);

@@ -48,7 +48,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
 
     record Unheard(List<Integer> nodes) implements Ruling {}
 
-    /** More disks are empty than a committed entry is sure to survive. */
+    /** More disks are empty, or declared lost beside these, than a committed entry is sure to survive. */
     record Emptied(List<Integer> nodes) implements Ruling {}
 
     /** Some nodes have seen a committed entry that all these seats lack. */
@@ -89,10 +89,14 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
                 return new Unheard(unheard(seats));
             }
             var emptied = nodes(seats, node -> !lost.contains(node) && lostItsDisk(node));
-            if (emptied.size() > BAD_DISKS) {
+            int gone = emptied.size() + nodes(seats, lost::contains).size();
+            if (emptied.size() > BAD_DISKS || gone >= Seating.majorityOf(seats)) {
                 return new Emptied(emptied);
             }
             if (!allAnswered(seats) && !showEveryCommit(seats, settledTerm(term))) {
+                return new Fence(term + 1);
+            }
+            if (mayHideALeaver(seating) && !seated.stream().allMatch(isFenced(settledTerm(term)))) {
                 return new Fence(term + 1);
             }
             if (!showEveryCommit(seats, 0) && !unheard(everyNode()).isEmpty()) {
@@ -161,7 +165,34 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
 
     /** Whether a member that was not heard may hold a vote which this one has forgotten. */
     boolean mayMissACandidate(Seating seating) {
-        return !unheard(seating.everyone()).isEmpty() && resumed(seating).isEmpty();
+        return (!unheard(seating.everyone()).isEmpty() || mayHideALeaver(seating))
+                && resumed(seating).isEmpty();
+    }
+
+    /** Whether this member's seat is ending, and no other could win its vote. */
+    boolean needsALeaverToStand() {
+        var seats = own.seating().current();
+        var staying = others.values().stream()
+                .filter(report -> Seat.among(seats, report.node()))
+                .toList();
+        return own.seating().isEndingFor(own.node())
+                && staying.size() >= Seating.majorityOf(seats)
+                && staying.stream()
+                        .allMatch(report -> !report.leads() && report.last().isBelow(own.last()));
+    }
+
+    /** Until most members have the end of a move, the one that it unseats may have been elected, and nobody asks that one. */
+    private boolean mayHideALeaver(Seating seating) {
+        long holders = reports()
+                .filter(report -> seating.holds(report.node())
+                        && report.last().index() >= seating.index()
+                        && report.seating().electorates().equals(seating.electorates()))
+                .count();
+        return seating.previous().isEmpty() && seating.index() > 0 && holders < Seating.majorityOf(seating.current());
+    }
+
+    private Predicate<GuardReport> isFenced(long term) {
+        return report -> report.term() >= term || report.node() == own.node() || report.lostItsDisk();
     }
 
     private static boolean allConfirm(List<GuardReport> heard, GuardReport member) {
@@ -195,7 +226,7 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
         Predicate<GuardReport> isInTerm = report -> report.term() >= fromTerm || report.node() == own.node();
         var heard = reports()
                 .filter(report -> Seat.among(seats, report.node()))
-                .filter(isInTerm.or(GuardReport::lostItsDisk))
+                .filter(isFenced(fromTerm))
                 .toList();
         long suspects = heard.stream().filter(report -> !report.counts()).count();
         int majority = Seating.majorityOf(seats);
@@ -208,7 +239,16 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
     }
 
     private boolean lostItsDisk(int node) {
-        return reports().anyMatch(report -> report.node() == node && report.lostItsDisk());
+        return reports()
+                .anyMatch(report -> report.node() == node && report.isEmpty() && (!report.founder() || hasBegun()));
+    }
+
+    /** A majority then held entries, so no more than two founders can still be empty, unless their markers were put back. */
+    private boolean hasBegun() {
+        // A leader writes a second entry only once its first is committed.
+        return reports()
+                .anyMatch(report -> !report.seen().place().equals(Place.NOWHERE)
+                        || report.last().index() >= report.last().term());
     }
 
     private Stream<GuardReport> reports() {

@@ -6,18 +6,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
@@ -58,8 +55,10 @@ final class Inbox {
     /** Whether the present election was begun without a pre-vote. */
     private volatile boolean outOfTurn;
 
-    /** Owned by the loop. */
-    private boolean mayStand = true;
+    /** Guarded by the division. Null until it has been looked at. */
+    private @Nullable Boolean mayStand;
+
+    private final AtomicBoolean wasAskedToVote = new AtomicBoolean();
 
     Inbox(Context context, Gate gate, MemberLinks peers, TrimPoint trimPoint, RaftServer server) {
         this.peers = peers;
@@ -76,7 +75,7 @@ final class Inbox {
             throw new RaftException("Cut off from node " + from);
         }
         if (frame.message() instanceof Message.Append append) {
-            return append(from, append, frame.entries());
+            return append(from, append, context.hazards().takes(frame.entries()));
         }
         if (frame.message() instanceof Message.Fetch wanted) {
             return new SoundEntries(context.folder()).answer(wanted);
@@ -224,6 +223,7 @@ final class Inbox {
     }
 
     private Message vote(RequestVoteRequestProto request) throws IOException {
+        wasAskedToVote.set(true);
         gate.admitVote(request);
         int candidate = Seat.node(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
         if (request.getPreVote()
@@ -233,19 +233,19 @@ final class Inbox {
                         Replica.last(division()))) {
             rivals.onBetterClaim();
         }
-        var granted = PreVote.grant(request, division());
-        return new Message.Vote((granted.isPresent() ? granted.get() : voteInOrder(request)).toByteArray());
-    }
-
-    private RequestVoteReplyProto voteInOrder(RequestVoteRequestProto request) throws IOException {
         synchronized (order) {
             try {
-                return server.requestVote(request);
+                return new Message.Vote(new Voter(division()).answer(request).toByteArray());
             } catch (IOException e) {
                 stopIfDiskFailed(e);
                 throw e;
             }
         }
+    }
+
+    /** Since the last call. */
+    boolean wasAskedToVote() {
+        return wasAskedToVote.getAndSet(false);
     }
 
     private Message install(InstallSnapshotRequestProto request) throws IOException {
@@ -298,21 +298,22 @@ final class Inbox {
         }
     }
 
-    /**
-     * A newcomer's log lists it only once it has caught up. Until then Ratis would close it at the first silence of the
-     * leader, and the entry that seats it may be arriving just then.
-     */
-    private void standOnlyIfSeated() throws IOException {
+    void standOnlyIfSeated() throws IOException {
         var division = division();
-        boolean seated = division.getRaftConf().getCurrentPeers().contains(division.getPeer());
-        if (seated != mayStand && division.getInfo().getLifeCycleState().isRunning()) {
-            var request = seated
-                    ? LeaderElectionManagementRequest.newResume(
-                            ClientId.emptyClientId(), division.getId(), context.group(), 0)
-                    : LeaderElectionManagementRequest.newPause(
-                            ClientId.emptyClientId(), division.getId(), context.group(), 0);
-            server.leaderElectionManagement(request);
-            mayStand = seated;
+        synchronized (division) {
+            Boolean seated = division.getRaftConf().getCurrentPeers().contains(division.getPeer());
+            if (!seated.equals(mayStand) && division.getInfo().isAlive()) {
+                Moves.standOnlyIfSeated(division, seated);
+                mayStand = seated;
+            }
+        }
+    }
+
+    /** For a member whose seat is ending, and whose log is longer than that of all who could stand. */
+    void standForTheOldSeats() throws IOException {
+        if (Moves.turnBack(division())) {
+            context.logger().info("Node {} stands to take a move back, since its log is the longest", context.node());
+            standOnlyIfSeated();
         }
     }
 
@@ -385,21 +386,14 @@ final class Inbox {
         }
     }
 
-    /** Ratis's only way in from outside is a request for a vote. This one is from a candidate with no log, so it fails. */
     void moveToTerm(long term) throws IOException {
-        var division = division();
-        if (division.getInfo().getCurrentTerm() < term
-                && division.getInfo().getLifeCycleState().isRunning()) {
-            // It heeds only one that has a seat, and an old disk may not list its own member.
-            var seats = Seating.of(division.getRaftConf()).current();
-            int candidate = seats.isEmpty() || Seat.among(seats, context.node())
-                    ? context.node()
-                    : seats.getFirst().node();
-            voteInOrder(RequestVoteRequestProto.newBuilder()
-                    .setServerRequest(headerFrom(Seat.id(candidate)))
-                    .setCandidateTerm(term)
-                    .setCandidateLastEntry(TermIndexProto.newBuilder().setIndex(-1))
-                    .build());
+        synchronized (order) {
+            try {
+                new Voter(division()).moveToTerm(term);
+            } catch (IOException e) {
+                stopIfDiskFailed(e);
+                throw e;
+            }
         }
     }
 

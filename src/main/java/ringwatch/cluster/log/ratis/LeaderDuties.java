@@ -56,13 +56,33 @@ final class LeaderDuties {
             sinceElection.reset();
         } else if (sinceChange.passed(SETTLE)
                 && (sinceElection.passed(SETTLE) || dropsTheSixth(replica, named))
-                && change.isDone()
-                && named.term >= replica.info().getCurrentTerm()) {
-            // A leader that is not named may first have to seat its successor.
-            if (Seat.among(named.seats, node) || !handOver(replica, named.seats, ReplicatedLog.NOBODY)) {
-                nextSeats(replica, named).ifPresent(seats -> reseat(replica, seats));
+                && named.term >= replica.info().getCurrentTerm()
+                // A leader that is not named may first have to seat its successor.
+                && (Seat.among(named.seats, node) || !handOver(replica, named.seats, ReplicatedLog.NOBODY))) {
+            try {
+                move(replica, named);
+            } catch (IOException e) {
+                logger.info("The change was refused: {}", e.toString());
             }
         }
+    }
+
+    /** A newcomer may copy the log for minutes. It gives way to a member that must leave, and to one that is named in its stead. */
+    private void move(Replica replica, Named named) throws IOException {
+        if (!change.isDone()) {
+            if (hasSeatsToSpare(replica, named) || !Seat.among(named.seats, lastInvited)) {
+                replica.callOffNewcomer();
+            }
+            return;
+        }
+        var seats = nextSeats(replica, named);
+        if (seats.isPresent()) {
+            reseat(replica, seats.get());
+        }
+    }
+
+    private static boolean hasSeatsToSpare(Replica replica, Named named) {
+        return replica.seating().current().size() > Math.max(named.seats.size(), ClusterConfig.FEWEST_SEATS);
     }
 
     /** That cannot wait for a new leader to settle. If a site is lost, every commit needs all members that are left until then. */
@@ -71,8 +91,7 @@ final class LeaderDuties {
         return replica.info().isLeaderReady()
                 && seats.size() == ClusterConfig.MOST_SEATS
                 && named.seats.size() < seats.size()
-                && Seat.among(named.seats, node)
-                && nodes(seats).containsAll(nodes(named.seats));
+                && Seat.among(named.seats, node);
     }
 
     /**
@@ -109,7 +128,7 @@ final class LeaderDuties {
         var seats = new ArrayList<>(replica.seating().current());
         var present = nodes(seats);
         var wanted = nodes(named.seats);
-        if (seats.size() > Math.max(wanted.size(), ClusterConfig.FEWEST_SEATS)) {
+        if (hasSeatsToSpare(replica, named)) {
             return firstToLeave(replica, from -> present.contains(from) && !wanted.contains(from))
                     .map(from -> without(seats, from));
         }
@@ -150,20 +169,16 @@ final class LeaderDuties {
     }
 
     /** Ratis first catches a newcomer up, and then commits under both sets of seats. */
-    private void reseat(Replica replica, List<Seat> seats) {
+    private void reseat(Replica replica, List<Seat> seats) throws IOException {
         logger.info(
                 "Changing the log's seats from {} to {}",
                 nodes(replica.seating().current()),
                 nodes(seats));
         sinceChange.reset();
-        try {
-            change = replica.reseat(seats).thenAccept(reply -> {
-                if (!reply.isSuccess()) {
-                    logger.info("The change failed: {}", String.valueOf(reply.getException()));
-                }
-            });
-        } catch (IOException e) {
-            logger.info("The change was refused: {}", e.toString());
-        }
+        change = replica.reseat(seats).thenAccept(reply -> {
+            if (!reply.isSuccess()) {
+                logger.info("The change failed: {}", String.valueOf(reply.getException()));
+            }
+        });
     }
 }

@@ -18,6 +18,7 @@ final class LogRepair {
     private final Guard guard;
     private final TermStarts termStarts;
     private @Nullable SegmentFetch fetch;
+    private volatile boolean isStuck;
 
     LogRepair(Context context, MemberLinks peers, Guard guard, TermStarts termStarts) {
         this.guard = guard;
@@ -33,6 +34,7 @@ final class LogRepair {
             return false;
         }
         fetch = null;
+        isStuck = false;
         try {
             if (begun != null) {
                 begun.store();
@@ -57,7 +59,13 @@ final class LogRepair {
 
     private boolean hasEnded(SegmentFetch begun) throws IOException, InterruptedException {
         begun.step(guard.everybody());
-        return begun.isWhole() || (begun.isStuck() && guard.letsGiveUp(begun.lacking()));
+        isStuck = begun.isStuck();
+        return begun.isWhole() || (isStuck && guard.letsGiveUp(begun.lacking()));
+    }
+
+    /** From any thread: whether no member in reach has what this one has lost. */
+    boolean isStuck() {
+        return isStuck;
     }
 
     /**

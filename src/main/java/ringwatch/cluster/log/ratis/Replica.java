@@ -19,6 +19,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.AwaitToRun;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.files.FolderMark;
 import ringwatch.cluster.log.ReplicatedLog;
@@ -70,7 +71,9 @@ final class Replica implements AutoCloseable {
             LoopAsPool.install(division, context.loop());
             context.timers().install(division);
             server.start();
-            return new Replica(context, server, peers);
+            var replica = new Replica(context, server, peers);
+            replica.rpc().inbox().standOnlyIfSeated();
+            return replica;
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
@@ -221,8 +224,14 @@ final class Replica implements AutoCloseable {
                 seats.stream().map(Seat::peer).toList()));
     }
 
+    void callOffNewcomer() throws IOException {
+        Moves.callOff(division);
+    }
+
     @Override
     public void close() throws IOException {
+        // Ratis would wait for this thread while it holds the lock that the thread needs.
+        ((AwaitToRun) Fields.get(log(), "cacheEviction")).close();
         server.close();
     }
 }

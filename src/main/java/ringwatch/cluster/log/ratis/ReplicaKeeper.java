@@ -136,12 +136,15 @@ final class ReplicaKeeper {
         }
     }
 
-    /** Members that start together may each have what another has lost. One that is mending cannot yet say where its log ends. */
+    /**
+     * Members that start together may each have what another has lost. One that is mending cannot yet say where its log ends.
+     * If nobody in reach can help it, it answers as an empty disk, so that the others need not wait with it.
+     */
     private CompletableFuture<Message> answerAsSpare(int from, Frame frame) throws IOException {
         if (context.hazards().hears(from)) {
             if (isMending && frame.message() instanceof Message.Fetch wanted) {
                 return new SoundEntries(context.folder()).answer(wanted);
-            } else if (!isMending && frame.message() instanceof Message.Ask ask) {
+            } else if ((!isMending || repair.isStuck()) && frame.message() instanceof Message.Ask ask) {
                 context.onAsked(from, ask);
                 return CompletableFuture.completedFuture(new Message.Reported(GuardReport.ofSpare(context)));
             }

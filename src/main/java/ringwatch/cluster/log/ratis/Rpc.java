@@ -77,6 +77,9 @@ final class Rpc implements RaftServerRpc {
 
         @Override
         public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+            if (!division.getInfo().isLeaderReady()) {
+                Moves.keepBothSets(division, leader);
+            }
             return new Appender(context, peers, of(division).appenders, division, leader, follower);
         }
     }

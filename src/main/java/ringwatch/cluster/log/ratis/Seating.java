@@ -46,6 +46,10 @@ record Seating(long index, List<Seat> current, List<Seat> previous) {
         return Stream.concat(current.stream(), previous.stream()).distinct().toList();
     }
 
+    boolean isEndingFor(int node) {
+        return Seat.among(previous, node) && !Seat.among(current, node);
+    }
+
     boolean holds(int node) {
         return Seat.among(current, node) || Seat.among(previous, node);
     }

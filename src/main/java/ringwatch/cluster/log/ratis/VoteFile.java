@@ -69,14 +69,17 @@ final class VoteFile implements RaftStorageMetadataFile {
         return stored;
     }
 
-    /** Leaves out what was overtaken while it waited: an earlier term, or the same one before its vote. */
+    /** Leaves out what was overtaken while it waited: an earlier term, or the same one without its first vote. */
     @Override
     public synchronized void persist(RaftStorageMetadata next) throws IOException {
         long term = stored.getTerm();
-        boolean hasVote = !next.getVotedFor().toString().isEmpty();
-        if (next.getTerm() > term || (next.getTerm() == term && hasVote && !next.equals(stored))) {
+        if (next.getTerm() > term || (next.getTerm() == term && hasVote(next) && !hasVote(stored))) {
             write(file, next);
             stored = next;
         }
+    }
+
+    private static boolean hasVote(RaftStorageMetadata vote) {
+        return !vote.getVotedFor().toString().isEmpty();
     }
 }

@@ -423,6 +423,26 @@ class BadDisksTest extends OnMembers {
         assertThat(members.folder(c).resolve("damaged")).exists();
     }
 
+    @Test
+    void fourOfSixDoNotWaitWithOneWhoseRottenSegmentOnlyTheDeadSixthMayHave() throws IOException {
+        var segments = closeSegments("saved");
+        var six = List.of(a, b, c, d, e, Members.SPARE);
+        members.start(Members.SPARE);
+        members.moveSeats(six);
+        members.stop(c);
+        overwrite(segments.get(c), 5);
+        for (int node : List.of(a, b, d, e)) {
+            members.log(node).trim(members.tip(node));
+            members.await("it is trimmed", () -> Files.notExists(segments.get(node)));
+        }
+        members.stop(List.of(a, b, d, e, Members.SPARE));
+
+        members.start(FIVE);
+
+        members.commit("last", FIVE);
+        assertThat(hasSetItsLogAside(c)).isTrue();
+    }
+
     /** Ratis keeps at most eight segments in memory. */
     @Test
     void aSegmentThatAReaderFailsOnIsMendedWhileOnlyThreeMembersRun() throws IOException {

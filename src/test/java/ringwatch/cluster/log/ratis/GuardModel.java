@@ -12,12 +12,14 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Raft behind the guard, small enough to try every order of events. The first leader, the <i>author</i>, writes a script of entries,
  * which may move seats. Meanwhile any member may be elected, be moved to a higher term, or start again on an earlier disk, and a
  * guard may hear any few of the others. No leader may lack an entry that is ever committed, and no term may have two.
+ * Whichever members then die, up to two faults in all, one of the rest must be able to win.
  *
  * <p>An election and a round of questions are each one step. So the time for which a forgotten vote can count is not checked, nor
  * are planned stops and declared losses. A restart on a sound disk only takes choices away, but for what its member then reports.
@@ -35,6 +37,8 @@ final class GuardModel {
 
     private final Faults faults;
     private final Rule rule;
+    private final Franchise franchise;
+    private final Set<List<Integer>> electable = new HashSet<>();
     private final int count;
     private final Map<View, Set<Pass>> passes = new HashMap<>();
     private final Map<View, GuardRule.Ruling> rulings = new HashMap<>();
@@ -47,6 +51,13 @@ final class GuardModel {
 
     interface Rule {
         GuardRule.Ruling apply(GuardRule round, Seating seating);
+    }
+
+    /** Whether a member may give its vote to a candidate, who may be itself, going by the seats in the voter's own log. */
+    interface Franchise {
+        Franchise OURS = (seats, voter, candidate) -> voter != candidate || seats.holds(candidate);
+
+        boolean allows(Seating seats, int voter, int candidate);
     }
 
     /** @param areOfEveryKind or else a disk goes back only to the oldest, and a term rises only by an election or a fence */
@@ -147,7 +158,8 @@ final class GuardModel {
     /** A way through the guard, on which some nodes were moved to a term. */
     private record Pass(int fenced, int fence, GuardRule.Floor floor) {}
 
-    GuardModel(List<Seating> script, Faults faults, Rule rule) {
+    GuardModel(List<Seating> script, Faults faults, Rule rule, Franchise franchise) {
+        this.franchise = franchise;
         this.script = script;
         this.faults = faults;
         this.rule = rule;
@@ -178,6 +190,8 @@ final class GuardModel {
                 return Optional.of("A leader lacks a committed entry:" + story);
             } else if (has(world.termsWon, 0)) {
                 return Optional.of("A term has had two leaders:" + story);
+            } else if (!canAlwaysElect(world)) {
+                return Optional.of("Nobody can be elected:" + story);
             }
             for (int id = 0; id < count; id++) {
                 if (id == 0
@@ -196,6 +210,38 @@ final class GuardModel {
                         && has(willing(world, id, LAST_TERM + 1), id)
                         && isQuorum(seatingOf(world.nodes.get(id)), willing(world, id, LAST_TERM + 1)))
                 != 0;
+    }
+
+    /** Four seats have had one of their two faults. */
+    private boolean canAlwaysElect(World world) {
+        int bad = set(id -> world.nodes.get(id).bad);
+        // No leader sends the end of a move to the member that it unseats.
+        var logs = IntStream.range(0, count)
+                .map(id -> Math.min(world.nodes.get(id).log, script.getLast().holds(id) ? UNBOUNDED : 1))
+                .boxed()
+                .toList();
+        int mostFaults = script.stream().anyMatch(seats -> seats.current().size() == 4) ? 1 : 2;
+        return !electable.add(Stream.concat(logs.stream(), Stream.of(bad)).toList())
+                || IntStream.range(0, 1 << count)
+                        .filter(dead -> Integer.bitCount(dead | bad) <= mostFaults)
+                        .allMatch(dead -> canElect(logs, dead));
+    }
+
+    /** After a power cut every guard asks for the longest log of those with a seat. Ratis takes no vote from an empty one. */
+    private boolean canElect(List<Integer> logs, int dead) {
+        int alive = set(id -> !has(dead, id) && logs.get(id) != EMPTY);
+        int longest = IntStream.range(0, count)
+                .filter(id -> has(alive, id))
+                .map(logs::get)
+                .max()
+                .orElseThrow();
+        return IntStream.range(0, count)
+                .filter(id -> has(alive, id) && logs.get(id) == longest)
+                .anyMatch(candidate -> {
+                    int voters =
+                            alive & set(id -> franchise.allows(script.get(Math.max(0, logs.get(id))), id, candidate));
+                    return has(voters, candidate) && isQuorum(script.get(longest), voters);
+                });
     }
 
     private void act(World world, int id) {
@@ -237,8 +283,8 @@ final class GuardModel {
     private void elect(World world, int id, int term) {
         var candidate = world.nodes.get(id);
         var seating = seatingOf(candidate);
-        // Ratis lets no member stand whose seat is ending, and LeaderDuties never moves the leader's own.
-        if (!Seat.among(seating.current(), id)
+        // LeaderDuties never moves the leader's own seat.
+        if (!franchise.allows(seating, id, id)
                 || (term == AUTHORS_TERM && !script.getLast().holds(id))) {
             return;
         }

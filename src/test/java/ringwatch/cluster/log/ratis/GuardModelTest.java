@@ -27,12 +27,7 @@ class GuardModelTest {
     @ParameterizedTest
     @CsvSource({"01234,0123", "0123,01234", "01234,012345", "012345,01234", "0123,1234"})
     void norDoTheyWhileSeatsMove(String from, String to) {
-        var script = List.of(
-                new Seating(0, seats(from), List.of()),
-                new Seating(1, seats(to), seats(from)),
-                new Seating(2, seats(to), List.of()));
-
-        assertThat(breach(script, new Faults(2, Boolean.getBoolean("guard.deep")), GuardRule::rule))
+        assertThat(breach(move(from, to), new Faults(2, Boolean.getBoolean("guard.deep")), GuardRule::rule))
                 .isEmpty();
     }
 
@@ -70,8 +65,27 @@ class GuardModelTest {
         assertThat(breach(oneEntry(6), OLDEST_DISKS, unfenced)).isPresent();
     }
 
+    @ParameterizedTest
+    @CsvSource({"01234,012345", "012345,01234", "01234,12345"})
+    void ifOnlyThoseAmongAVotersNewestSeatsCouldStandAMoveCouldLeaveNobodyToElect(String from, String to) {
+        GuardModel.Franchise asInRatis = (seats, _, candidate) -> Seat.among(seats.current(), candidate);
+
+        assertThat(new GuardModel(move(from, to), new Faults(0, false), GuardRule::rule, asInRatis).findBreach())
+                .hasValueSatisfying(breach -> assertThat(breach).startsWith("Nobody can be elected"));
+        assertThat(new GuardModel(move(from, to), new Faults(0, false), GuardRule::rule, GuardModel.Franchise.OURS)
+                        .findBreach())
+                .isEmpty();
+    }
+
+    private static List<Seating> move(String from, String to) {
+        return List.of(
+                new Seating(0, seats(from), List.of()),
+                new Seating(1, seats(to), seats(from)),
+                new Seating(2, seats(to), List.of()));
+    }
+
     private static Optional<String> breach(List<Seating> script, Faults faults, GuardModel.Rule rule) {
-        var model = new GuardModel(script, faults, rule);
+        var model = new GuardModel(script, faults, rule, GuardModel.Franchise.OURS);
         var breach = model.findBreach();
         assertThat(model.worlds()).as("worlds").isGreaterThan(breach.isEmpty() ? 1000 : 0);
         return breach;

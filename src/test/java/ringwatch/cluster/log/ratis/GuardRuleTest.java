@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +73,45 @@ class GuardRuleTest {
                         started(3, nothing),
                         started(4, nothing)))
                 .isEqualTo(new GuardRule.Emptied(List.of(2, 3, 4)));
+    }
+
+    @Test
+    void soMayTwoEmptyDisksAndOneThatIsDeclaredLost() {
+        var heard = Map.of(1, started(1, OLD), 2, started(2, Place.NOWHERE), 3, started(3, Place.NOWHERE));
+
+        assertThat(new GuardRule(started(0, OLD), heard, Set.of(4), GuardRule.NO_FENCE).rule(SEATING))
+                .isEqualTo(new GuardRule.Emptied(List.of(2, 3)));
+    }
+
+    @Test
+    void markersThatWerePutBackExcuseNoEmptyDiskOnceTheLogHasBegun() {
+        assertThat(rule(GuardRule.NO_FENCE, started(1, OLD), founder(2), founder(3), founder(4)))
+                .isEqualTo(new GuardRule.Emptied(List.of(2, 3, 4)));
+    }
+
+    @Test
+    void foundersGoOnFromAFirstEntryThatWasNeverCommitted() {
+        var first = new Place(1, 0);
+        var heard = Map.of(1, founder(1), 2, founder(2), 3, founder(3), 4, founder(4));
+
+        assertThat(new GuardRule(started(0, first), heard, Set.of(), GuardRule.NO_FENCE).rule(SEATING))
+                .isEqualTo(new GuardRule.Floor(1, first));
+    }
+
+    /** Node 5 may lead, with acknowledgements that two of these have forgotten. */
+    @Test
+    void allFiveAreFencedWhileMostLackTheEndOfAMove() {
+        var ended = new Seating(NEW.index(), SEATING.current(), List.of());
+        var moving = new Seating(6, SEATING.current(), seats(0, 1, 2, 3, 5));
+        LongFunction<GuardRule> round = fence -> survey(
+                fence,
+                report(1, fence, NEW, ended),
+                report(2, fence, new Place(3, 6), moving),
+                report(3, fence, new Place(3, 6), moving),
+                report(4, fence, new Place(3, 6), moving));
+
+        assertThat(round.apply(GuardRule.NO_FENCE).rule(ended)).isEqualTo(new GuardRule.Fence(4));
+        assertThat(round.apply(4).rule(ended)).isEqualTo(new GuardRule.Floor(4, NEW));
     }
 
     @Test
@@ -166,6 +206,15 @@ class GuardRuleTest {
     private static GuardReport started(int node, Place last) {
         return new GuardReport(
                 node, last.term(), last, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, false, false, false);
+    }
+
+    private static GuardReport report(int node, long term, Place last, Seating seating) {
+        return new GuardReport(node, term, last, seating, Landmark.NONE, Acquaintance.UNKNOWN, false, false, false);
+    }
+
+    private static GuardReport founder(int node) {
+        return new GuardReport(
+                node, 0, Place.NOWHERE, SEATING, Landmark.NONE, Acquaintance.UNKNOWN, true, false, false);
     }
 
     private static GuardReport follower(int node, long term) {

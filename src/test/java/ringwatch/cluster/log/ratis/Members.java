@@ -29,6 +29,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,7 @@ final class Members implements AutoCloseable {
     private final Map<Integer, Credentials> credentials = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Hazards> disks = new ConcurrentHashMap<>();
+    private final Map<Integer, Predicate<LogEntryProto>> arrivals = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> diverted = new ConcurrentHashMap<>();
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
@@ -164,6 +167,13 @@ final class Members implements AutoCloseable {
             }
 
             @Override
+            public List<LogEntryProto> takes(List<LogEntryProto> entries) {
+                return entries.stream()
+                        .takeWhile(arrivals.getOrDefault(node, _ -> true))
+                        .toList();
+            }
+
+            @Override
             public int listeningPort(int calledPort) {
                 return diverted.getOrDefault(calledPort, calledPort);
             }
@@ -231,8 +241,22 @@ final class Members implements AutoCloseable {
         senders.forEach(from -> receivers.forEach(to -> cuts.add(List.of(from, to))));
     }
 
+    /** A node gets heartbeats, and entries up to the first that is not among these. */
+    void letArrive(int node, Predicate<LogEntryProto> entries) {
+        arrivals.put(node, entries);
+    }
+
+    Replica replica(int node) {
+        return ((ReplicaKeeper) Fields.get(log(node), "keeper")).replica();
+    }
+
     void heal() {
+        arrivals.clear();
         cuts.clear();
+    }
+
+    void undrop(List<Integer> senders, List<Integer> receivers) {
+        senders.forEach(from -> receivers.forEach(to -> cuts.remove(List.of(from, to))));
     }
 
     /** Heals the links of one node. */
@@ -347,9 +371,13 @@ final class Members implements AutoCloseable {
 
     /** A busy machine may change the leader at any time, so each new one proposes what is still missing. */
     void commit(List<String> texts, List<Integer> readers) {
+        commit(texts, readers, readers);
+    }
+
+    void commit(List<String> texts, List<Integer> readers, List<Integer> proposers) {
         var tried = new HashSet<Long>();
         await(readers + " hold " + texts.getLast(), () -> {
-            for (int leader : leaders(readers)) {
+            for (int leader : leaders(proposers)) {
                 if (tried.add(log(leader).state().term())) {
                     var held = texts(leader);
                     texts.stream()

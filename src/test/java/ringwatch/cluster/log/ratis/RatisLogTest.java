@@ -8,20 +8,46 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.AwaitToRun;
 import org.junit.jupiter.api.Test;
 import ringwatch.cluster.log.ReplicatedLog;
 
 class RatisLogTest extends OnMembers {
     @Test
+    void aMemberClosesWhileItsCacheIsAboutToBeEvicted() throws InterruptedException {
+        var log = (RaftLogBase) members.replica(e).log();
+        var isDue = new CountDownLatch(1);
+        ((AwaitToRun) Fields.get(log, "cacheEviction")).close();
+        var eviction = new AwaitToRun("eviction", () -> {
+            isDue.countDown();
+            // Only the closing interrupts this thread.
+            Members.pause(Duration.ofMinutes(1));
+            log.writeLock().close();
+        });
+        Fields.set(log, "cacheEviction", eviction.start());
+        members.await("the eviction has begun", () -> {
+            eviction.signal();
+            return isDue.getCount() == 0;
+        });
+
+        var closing = Thread.ofPlatform().daemon().start(() -> members.stop(e));
+
+        assertThat(closing.join(Duration.ofSeconds(30))).isTrue();
+    }
+
+    @Test
     void proposalsKeepTheirOrderAndThreeMembersGoOnCommitting() {
         var texts = IntStream.range(0, 500).mapToObj(Integer::toString).toList();
-        members.commit(texts, List.of(a, b, c));
+        members.commit(texts, List.of(a, b, c), FIVE);
         members.stop(List.of(a, b));
 
         assertLogHolds(

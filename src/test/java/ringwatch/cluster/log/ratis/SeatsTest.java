@@ -131,6 +131,21 @@ class SeatsTest extends OnMembers {
         assertLogHolds(FIVE, "first", "all keep up");
     }
 
+    /** It answers, so Ratis would wait for it for ever. */
+    @Test
+    void aNewcomerThatGetsNowhereGivesWayToAMemberThatMustLeave() {
+        members.letArrive(SPARE, _ -> false);
+        members.start(SPARE);
+        members.seat(List.of(a, b, c, d, SPARE));
+        members.await(
+                "the spare is being sent the log",
+                () -> members.log(SPARE).state().leader() >= 0);
+
+        members.moveSeats(List.of(a, b, c, d));
+
+        assertLogHolds(List.of(a, b, c, d), "first");
+    }
+
     @Test
     void aFormerLeadersTrimPointMovesNoSeat() {
         var point = new Place(members.log(a).state().term(), members.tip(a));

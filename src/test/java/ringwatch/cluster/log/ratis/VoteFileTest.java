@@ -27,6 +27,7 @@ class VoteFileTest {
             LongStream.rangeClosed(1, 200).parallel().forEach(term -> vote(votes, term));
             votes.persist(RaftStorageMetadata.valueOf(200, null));
             vote(votes, 199);
+            votes.persist(RaftStorageMetadata.valueOf(200, Seat.id(2)));
 
             assertThat(votes.getMetadata()).isEqualTo(RaftStorageMetadata.valueOf(200, CANDIDATE));
         }
