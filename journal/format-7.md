@@ -7,3 +7,25 @@ Until `upgrade --finish`, the cluster runs in format 6 beside nodes of 0.4.0, an
 
 | Addition | For | What keeps it out of format 6 |
 | --- | --- | --- |
+| `Debt.shares` | [Storing the rules once](storing-rules-once.md) | `SharedPolicies`, unless the old layout would be too large to read |
+| `Seen.dialects`, `FileTrail.dialect`, `LogRule.FORGETS_OLDEST_FILES` | [Imports that go on](bugs/files/imports-ended-for-good.md) | The rule |
+| `LogRule.BOUNDS_REQUESTS_IN_BYTES` | [Requests that do not pile up](bugs/cluster/waiting-requests-slowed-every-outcome.md) | The rule |
+| An upgrade's list of `submitters` does not count | [People on that list](bugs/api/an-upgrade-let-every-admin-add-transfers.md) | `Casework.submittersCount`. `Releases` holds the finish back |
+| `BankAlerts.Scan.arrivalsAt` | Only one bank's arrivals travel | `BankAlerts.arrivalsAt` |
+| `PaymentOutcome.keptMinor` | Returns and their charges add up | `OutcomeRules` |
+| `OutcomeHistory.ofEarlier`, and the question `AllOutcomesOf` | Over 100 outcomes of one transfer | `OutcomeRules`, which saves no more before it |
+| Only an admin answers a request to trust | Two analysts cannot trust a ring | `ApprovalRequest.barTo` |
+| A request stores no effect, and a settlement by the folder's token never waits | The effect is worked out at the approval | `Guard`, `ApprovalAnswer` |
+| A saved outcome ends the request for the same | No outcome counts twice | `Approvals.note` |
+| `Thing.Remarks`, `LogRule.REMARKS_ARE_WRITTEN`, and the question `ReportsAgainst` | A release does not pass a note or report | The rule, and `WarningSearch` |
+| `Action.Report.firstAt` | A report that is sent again keeps its verdict | `FraudReports` |
+| `Alert.ofPosition` | Reports under a reused id have their own verdicts | `FraudReports` |
+| The actions `DECLINE` and `WITHDRAW` on accounts | A no stays on the account's record | `ApprovalRequest.answeredBy` |
+
+## What left with format 5
+
+This release serves in formats 6 and 7, in the way that [format 4 was left](leaving-format-4.md): its first entry is of format 6. The ledger then lists the submitters, and the leader seats a sixth member.
+The field names and the backup key need a command, and `upgrade --finish` still sees to both. Until then such a cluster's backups stay plain, so that its archive does not stop at the restart.
+
+The refusals and second ways of working for format 5 are gone, with three messages that only earlier releases sent. What replays old logs or reads old data stays: `LogRule`, `Policy.inFormat`, `Indexes.ofStop`, a request's objections by sentence, and resends of what format 5 stored.
+The simulator makes data of formats 4 and 5 by relabelling entries.

@@ -12,6 +12,7 @@ import ringwatch.base.model.Policy;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.TextRule;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.query.Read;
 
 class TextRulesTest {
     private final SimulatedCluster cluster = SimulatedCluster.inFormat(5, 1);
@@ -43,6 +44,21 @@ class TextRulesTest {
     }
 
     @Test
+    void inFormat7ThatListCountsOnlyOnceTwoNamesHaveSetIt() {
+        askForTwoNames();
+        finishUpgrade();
+        assertThat(submittersCount()).isFalse();
+
+        var same = new TextRule(
+                TextRule.SUBMITTERS, inForce(cluster, TextRule.SUBMITTERS).orElseThrow());
+        staff.save(ada, new Event.RulesChanged(Rules.DEFAULT.with(List.of(same)), List.of()));
+        assertThat(submittersCount()).isFalse();
+        staff.answer(staff.hire("eve", Grant.Role.ADMIN), staff.waiting().getFirst(), true);
+
+        assertThat(submittersCount()).isTrue();
+    }
+
+    @Test
     void withoutThemItListsNobody() {
         finishUpgrade();
         askForTwoNames();
@@ -69,6 +85,12 @@ class TextRulesTest {
         staff.save(ada, Staff.rule(Rules.Field.BUSY_LIMIT, 3));
 
         assertThat(inForce(restored(), TextRule.FIELD_NAMES)).contains("{\"memo\":null}");
+    }
+
+    private boolean submittersCount() {
+        return staff.<Boolean>read(node -> node.results()
+                .policy()
+                .thenApply(_ -> new Read.Found<>(node.casework().submittersCount())));
     }
 
     private void askForTwoNames() {

@@ -10,7 +10,12 @@ import ringwatch.base.model.TextRule;
 final class FirstSubmitters {
     private FirstSubmitters() {}
 
-    /** The policy with which format 6 begins. It lists those that there are, so that the upgrade refuses no payment. */
+    /** Whether the list in force is one that no change has set, and so may have people in it. */
+    static boolean areInForce(Policy policy, SettingHistory settings) {
+        return policy.rules().text(TextRule.SUBMITTERS).isPresent() && !settings.wasEverSet(TextRule.SUBMITTERS);
+    }
+
+    /** The policy with which format 6 begins. It lists those that there are, so that the upgrade refuses no payment. It counts until format 7. */
     static Policy in(Policy policy, List<Grant> grants, long nextPosition) {
         if (!policy.rules().hasSecondApprovals()) {
             return policy;

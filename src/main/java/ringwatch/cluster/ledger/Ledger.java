@@ -50,6 +50,7 @@ public final class Ledger {
     private volatile Placement placement;
     private volatile long appliedThrough;
     private volatile int format;
+    private volatile boolean hasFirstSubmitters;
 
     public Ledger(LedgerState state) {
         load(state);
@@ -80,6 +81,7 @@ public final class Ledger {
         archives = new Archives(state.archives());
         operations = new Operations(state.operations());
         placement = state.placement();
+        hasFirstSubmitters = FirstSubmitters.areInForce(policy, settings());
     }
 
     public LedgerState state() {
@@ -167,6 +169,7 @@ public final class Ledger {
                 }
             }
         }
+        hasFirstSubmitters = FirstSubmitters.areInForce(policy, settings());
         appliedThrough = lastPosition;
         return changes;
     }
@@ -221,6 +224,11 @@ public final class Ledger {
 
     public SettingHistory settings() {
         return preconditions.settings();
+    }
+
+    /** See {@link FirstSubmitters}. Any thread may ask. */
+    public boolean hasFirstSubmitters() {
+        return hasFirstSubmitters;
     }
 
     public long announcedThrough() {

@@ -62,6 +62,10 @@ public final class SettingHistory {
                 .map(other -> new Conflict(other.name, other.position));
     }
 
+    boolean wasEverSet(String name) {
+        return entries.containsKey(name);
+    }
+
     void note(Saved saved) {
         settingsOf(saved.event())
                 .forEach(setting -> entries.put(

@@ -7,7 +7,7 @@ import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Ledger;
 
 /** The format in force, and which release each member runs, as one node hears it. */
-public record Releases(int format, List<OfNode> nodes) {
+public record Releases(int format, List<OfNode> nodes, boolean wouldRefuseSubmitters) {
     /** A node that is silent has no version and reads no format, since it may return with any release. */
     public record OfNode(int id, @Nullable String version, int newestFormat) {}
 
@@ -22,7 +22,10 @@ public record Releases(int format, List<OfNode> nodes) {
                         .filter(status -> !presence.isSilent(status.id()))
                         .map(status -> new OfNode(status.id(), status.version(), status.newestFormat()))
                         .orElse(new OfNode(member.id(), null, 0)));
-        return new Releases(ledger.format(), nodes.toList());
+        return new Releases(
+                ledger.format(),
+                nodes.toList(),
+                ledger.hasFirstSubmitters() && ledger.policy().rules().hasSecondApprovals() && ledger.format() < 7);
     }
 
     /** The newest that any node reads. */
@@ -36,9 +39,13 @@ public record Releases(int format, List<OfNode> nodes) {
                 .filter(node -> node.newestFormat < later)
                 .map(node -> "node " + node.id + (node.version == null ? " does not answer" : " runs " + node.version))
                 .toList();
-        return unable.isEmpty()
-                ? Optional.empty()
-                : Optional.of("Format %d needs every node to run a release that reads it, but %s"
-                        .formatted(later, String.join(", ", unable)));
+        if (!unable.isEmpty()) {
+            return Optional.of("Format %d needs every node to run a release that reads it, but %s"
+                    .formatted(later, String.join(", ", unable)));
+        }
+        return wouldRefuseSubmitters
+                ? Optional.of("The rule submitters still lists all admins that an upgrade found."
+                        + " First have two names set it to those tokens with which programs add transfers")
+                : Optional.empty();
     }
 }

@@ -56,13 +56,18 @@ final class Submitters {
         requireToken(call);
         var caller = call.caller();
         // After a restore, the earlier folder's token is a grant.
-        if (isSupervised(caller)
-                && !caller.name().equals(Signature.FOLDER)
-                && !listed.of(TextRules.SUBMITTERS.in(service.rules())).contains(caller.name())) {
+        if (!isSupervised(caller) || caller.name().equals(Signature.FOLDER)) {
+            return;
+        } else if (!listed.of(TextRules.SUBMITTERS.in(service.rules())).contains(caller.name())) {
             throw new Problem(
                     403,
                     "Authorization: under second approvals, an admin's token adds transfers or history only if the rule "
                             + SUBMITTERS + " lists its name, " + caller.name());
+        } else if (!service.casework().submittersCount()) {
+            throw new Problem(
+                    403,
+                    "Authorization: an upgrade listed all admins in the rule " + SUBMITTERS
+                            + ". It counts again once two names have set it");
         }
     }
 

@@ -108,6 +108,11 @@ public final class Casework {
         return front.ledger.format();
     }
 
+    /** False for the list that an upgrade made of all admins, once no node can go back. Any thread may ask. */
+    public boolean submittersCount() {
+        return format() < 7 || !front.ledger.hasFirstSubmitters();
+    }
+
     public CompletableFuture<Read<Boolean>> isExpiryPaused() {
         return inquiries.ofLedger(front.expiryPause::lasts);
     }

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.client.ClientSettings;
+import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -74,6 +76,7 @@ class KilledWithArchiveIT {
         for (var name : List.of("cluster.json", "admin.token")) {
             Files.copy(cluster.folder().dir().resolve(name), elsewhere.resolve(name));
         }
+        confirmTheSubmitters(cluster);
         assertThat(cluster.run("upgrade", "--finish").succeeded().out()).contains("backup.key", "Keep a copy");
         Files.copy(cluster.folder().backupKeyFile(), KeptKeys.of(folder.resolve("backup")));
 
@@ -81,6 +84,29 @@ class KilledWithArchiveIT {
         assertThat(elsewhere.resolve("backup.key")).as("a second key").doesNotExist();
         var keyless = cluster.spawnAlone("archive", "--dir", elsewhere, folder.resolve("archive"), "--once");
         assertThat(keyless.finish().succeeded().err()).contains("goes on unencrypted", "backup.key is missing");
+    }
+
+    private void confirmTheSubmitters(LocalCluster cluster) throws Exception {
+        assertThat(cluster.run("upgrade", "--finish").err()).contains("two names set it");
+        try (var admin = new RingwatchClient(ClientSettings.of(cluster.folder()).overwriting())) {
+            var made = admin.post("/v1/tokens", "{\"role\":\"admin\",\"name\":\"second\"}")
+                    .join()
+                    .orThrow()
+                    .json();
+            var asked = admin.post("/v1/rules", "{\"submitters\":[]}")
+                    .join()
+                    .orThrow()
+                    .json();
+            var token = Files.writeString(
+                    folder.resolve("second.token"), made.required("token").asString());
+            cluster.run(
+                            "approvals",
+                            "approve",
+                            "--token-file",
+                            token,
+                            asked.required("id").asString())
+                    .succeeded();
+        }
     }
 
     private LocalCluster restore() throws Exception {
