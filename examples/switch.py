@@ -11,6 +11,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from collections import deque
 from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
@@ -42,7 +43,7 @@ class Ringwatch:
         sys.exit(f"No answer from {self.url}")
 
     def check(self, bank: str, pacs008: bytes) -> list[Json]:
-        """A line for each payment. That of a timeout has its resolution, if one comes in time."""
+        """A line for each payment. A timeout's has its resolution if one comes in time, and a resend's its present state."""
         headers = as_bank(bank) | {"Content-Type": "application/xml", "Prefer": f"wait={WAIT_SECONDS}"}
         for _ in range(ATTEMPTS):
             lines = [json.loads(line) for line in self.call("/v1/transfers", headers, pacs008).splitlines()]
@@ -51,46 +52,47 @@ class Ringwatch:
             time.sleep(1)
         sys.exit(f"{bank}'s message was not decided")
 
-    def final_status(self, bank: str, id: str) -> bytes:
-        """The pacs.002 to pass on to the bank."""
-        return self.call(f"/v1/transfers/{urllib.parse.quote(id, safe='')}?format=xml", as_bank(bank))
-
-    def resolutions(self, cursor: str) -> Json:
-        """Of all banks, since it names none."""
-        return dict(json.loads(self.call("/v1/resolutions?" + urllib.parse.urlencode({"after": cursor}), {})))
+    def status(self, bank: str, id: str, query: str = "") -> bytes:
+        """What has become of a payment. For one that waits, the answer comes as soon as that ends, or after a second."""
+        path = f"/v1/transfers/{urllib.parse.quote(id, safe='')}{query}"
+        return self.call(path, as_bank(bank) | {"Prefer": "wait=1"})
 
 
 def as_bank(bank: str) -> dict[str, str]:
     return {"Ringwatch-Bank": urllib.parse.quote(bank, safe="")}
 
 
-def step_for(line: Json) -> str:
-    if line["status"] != 200:
+def step_for(payment: Json) -> str:
+    """An outcome outranks a resolution, and that a decision. Where an answer has `money`, that sums up all three."""
+    if payment.get("status", 200) != 200:
         return "invalid"
-    if "resolution" in line:
-        return "pay" if line["resolution"]["action"] == "release" else "reject"
-    return "pay" if line["decision"] == "approve" else "wait"
+    if payment.get("outcome") in ("settled", "returned"):
+        return "done"
+    if "money" in payment:
+        return {"paid": "pay", "undone": "reject", "waiting": "wait"}[payment["money"]]
+    if "resolution" in payment:
+        return "pay" if payment["resolution"]["action"] == "release" else "reject"
+    return "pay" if payment["decision"] == "approve" else "wait"
 
 
 def main() -> None:
     hub = Ringwatch(sys.argv[1], Path(sys.argv[2]).read_text().strip())
-    # A real switch stores these two together, in the transaction that pays or rejects.
-    waiting, cursor = set(), ""
+    # A real switch stores these, and what it has paid, in the transaction that pays or rejects.
+    waiting: deque[tuple[str, str]] = deque()
     for bank, file in (argument.split("=", 1) for argument in sys.argv[3:]):
         for line in hub.check(bank, Path(file).read_bytes()):
             print(step := step_for(line), bank, line.get("id"), *line.get("reasons", [line.get("detail")]), flush=True)
             if step == "wait":
-                waiting.add(f"{bank}:{line['id']}")
+                waiting.append((bank, line["id"]))
     while waiting:
-        page = hub.resolutions(cursor)
-        for resolution in (item for item in page["items"] if item["id"] in waiting):
-            waiting.remove(resolution["id"])
-            bank, id = resolution["id"].split(":", 1)
-            report = ElementTree.fromstring(hub.final_status(bank, id))
+        bank, id = waiting.popleft()
+        step = step_for(json.loads(hub.status(bank, id)))
+        if step == "wait":
+            waiting.append((bank, id))
+        else:
+            report = ElementTree.fromstring(hub.status(bank, id, "?format=xml"))
             names = (report.findtext(f".//{{*}}{name}") for name in ("TxSts", "OrgnlMsgId", "OrgnlEndToEndId"))
-            print("pay" if resolution["action"] == "release" else "reject", bank, id, *names, flush=True)
-        cursor = page["next"]
-        time.sleep(0 if page["items"] else 0.2)
+            print(step, bank, id, *names, flush=True)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Row;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.TextRule;
 import ringwatch.cluster.ledger.Placement;
@@ -29,6 +30,11 @@ public interface Service {
     Results results();
 
     Casework casework();
+
+    /** Those of some transfers that may have a resolution or an outcome by now. */
+    default CompletableFuture<Read<List<Row>>> mayHaveEnded(List<Row> rows) {
+        return casework().lookups().mayHaveEnded(rows, casework().waits());
+    }
 
     /** The names of those that have had a token. */
     default CompletableFuture<Read<List<String>>> banks() {

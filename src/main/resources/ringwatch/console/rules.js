@@ -246,7 +246,7 @@ export const pauseNotice = (rules, ...more) =>
 
 /** @param {Visit} visit */
 export async function rulesPage(visit) {
-  /** @type {[Record<string, Value> & { high_risk_countries: string[], duplicate_codes?: string[], submitters?: string[], seen: string }, Page<Approval>]} */
+  /** @type {[Record<string, Value> & { high_risk_countries: string[], duplicate_codes?: string[] | null, submitters?: string[], seen: string }, Page<Approval>]} */
   const [rules, requests] = await Promise.all([json("rules"), json(`approvals?limit=${MAX_REQUESTS}`)]);
   const mayChange = visit.me.role === "admin";
   const groups = Object.entries(SETTINGS).map(([title, group]) => ({
@@ -262,7 +262,7 @@ export async function rulesPage(visit) {
     ...groups.map(({ title, settings }) => card(title, ...settings.map(({ row }) => row))),
     banks.row,
     card("High-risk countries", rules.high_risk_countries.join(", ") || "None."),
-    card("Codes for a duplicate", rules.duplicate_codes?.join(", ") || "None."),
+    card("Codes for a duplicate", rules.duplicate_codes ? rules.duplicate_codes.join(", ") || "None." : "Not set."),
     card("Admins who may add transfers under second approvals", rules.submitters?.join(", ") || "None."),
     card(
       "Patterns of account numbers",

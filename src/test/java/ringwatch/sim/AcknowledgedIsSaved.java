@@ -42,7 +42,7 @@ final class AcknowledgedIsSaved implements Checker {
     private void check(Seen.Answered answered) {
         var sent = answered.transfer();
         switch (answered.outcome()) {
-            case Outcome.Decided(var row) -> {
+            case Outcome.Decided(var row, boolean _) -> {
                 require(row.id().equals(sent.id()), "A transfer is answered with its own row", answered);
                 checkSavedAt(row.position(), answered);
             }

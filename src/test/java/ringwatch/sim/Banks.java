@@ -29,7 +29,7 @@ final class Banks {
         }
 
         boolean timedOut() {
-            return outcome instanceof Outcome.Decided(var row) && row.timedOut();
+            return outcome instanceof Outcome.Decided(var row, boolean _) && row.timedOut();
         }
 
         boolean isInTime() {

@@ -44,7 +44,7 @@ final class CalmIsPrompt implements Checker {
      */
     private boolean isDecided(Seen.Answered answered) {
         return switch (answered.outcome()) {
-            case Outcome.Decided(var row) -> !row.timedOut() || savedAtNanos(row) < health.calmSince();
+            case Outcome.Decided(var row, boolean _) -> !row.timedOut() || savedAtNanos(row) < health.calmSince();
             case Outcome.Conflict _, Outcome.PossibleDuplicate _, Outcome.NameTaken _, Outcome.BankUnknown _ -> true;
             case Outcome.Unknown _ ->
                 witness.usesSince(answered.sentNanos(), answered.transfer().id())

@@ -199,7 +199,8 @@ class ClientsTest {
                 .flatMap(transfer -> cluster.clients.outcomes(transfer.id()).stream())
                 .toList();
         var rows = late.stream()
-                .flatMap(outcome -> outcome instanceof Outcome.Decided(var row) ? Stream.of(row) : Stream.empty())
+                .flatMap(outcome ->
+                        outcome instanceof Outcome.Decided(var row, boolean _) ? Stream.of(row) : Stream.empty())
                 .toList();
         assertThat(late).anyMatch(Outcome.Refused.class::isInstance);
         assertThat(rows)

@@ -157,7 +157,7 @@ class ClocksTest {
                 .map(line -> cluster.clients.outcomes(line.id()).getLast())
                 .toList();
         assertThat(outcomes.subList(1, 3))
-                .containsExactly(new Outcome.Refused(Refusal.DISPUTED.cause()), new Outcome.Decided(row));
+                .containsExactly(new Outcome.Refused(Refusal.DISPUTED.cause()), new Outcome.Decided(row, true));
         assertThat(List.of(outcomes.getFirst(), outcomes.getLast()))
                 .allSatisfy(
                         outcome -> assertThat(((Outcome.Decided) outcome).row().decidedAtMicros())

@@ -58,9 +58,9 @@ class ImportPaceTest {
         cluster.runFor(ofSeconds(1));
 
         assertThat(sent.subList(200, sent.size()))
-                .allMatch(transfer ->
-                        cluster.clients.outcomes(transfer.id()).getFirst() instanceof Outcome.Decided(var row)
-                                && !row.timedOut());
+                .allMatch(transfer -> cluster.clients.outcomes(transfer.id()).getFirst()
+                                instanceof Outcome.Decided(var row, boolean _)
+                        && !row.timedOut());
     }
 
     private SimulatedCluster importingOnSlowMachines(long seed) {

@@ -98,7 +98,10 @@ class LargeRequestsTest {
         cluster.runUntil("it is answered again", () -> !answered.isEmpty());
 
         assertThat(cluster.scheduler.now() - sentNanos).isLessThan(Nanos.millis(500));
-        assertThat(lastOutcomes(decided)).isEqualTo(rows);
+        assertThat(lastOutcomes(decided))
+                .isEqualTo(rows.stream()
+                        .map(first -> new Outcome.Decided(((Outcome.Decided) first).row(), true))
+                        .toList());
         cluster.healAndCheck();
     }
 

@@ -324,6 +324,6 @@ class LeadTest {
         cluster.healAndCheck();
         assertThat(sent.stream().flatMap(transfer -> cluster.clients.outcomes(transfer.id()).stream()))
                 .hasSameSizeAs(sent)
-                .allMatch(outcome -> outcome instanceof Outcome.Decided(var row) && !row.timedOut());
+                .allMatch(outcome -> outcome instanceof Outcome.Decided(var row, boolean _) && !row.timedOut());
     }
 }

@@ -30,7 +30,7 @@ final class OneRightRow implements Checker {
     @Override
     public void on(Seen seen) {
         switch (seen) {
-            case Seen.Answered(var _, var _, var _, var _, Outcome.Decided(var row)) -> check(row);
+            case Seen.Answered(var _, var _, var _, var _, Outcome.Decided(var row, boolean _)) -> check(row);
             case Seen.LookedUp(var _, var _, var _, Read.Found<StoredTransfer>(var stored))
             when stored.row() != null -> check(stored.row());
             case Seen.RowRead(var _, int place, var row) -> {

@@ -30,7 +30,8 @@ final class PositionsKeepOrder implements Checker {
     public void on(Seen seen) {
         switch (seen) {
             case Seen.Sent sent -> onSent(sent.events());
-            case Seen.Answered(var _, var _, var _, var _, Outcome.Decided(var row)) -> onAcknowledged(row.position());
+            case Seen.Answered(var _, var _, var _, var _, Outcome.Decided(var row, boolean _)) ->
+                onAcknowledged(row.position());
             case Seen.Answered(var _, var _, var _, var _, Outcome.Undecided(long position)) ->
                 onAcknowledged(position);
             case Seen.Receipted(var _, var events, var _, Receipt.Stored(long first)) ->

@@ -45,9 +45,9 @@ class RelayedImportTest {
 
         cluster.runFor(ofSeconds(1));
         assertThat(sent)
-                .allMatch(transfer ->
-                        cluster.clients.outcomes(transfer.id()).getFirst() instanceof Outcome.Decided(var row)
-                                && !row.timedOut());
+                .allMatch(transfer -> cluster.clients.outcomes(transfer.id()).getFirst()
+                                instanceof Outcome.Decided(var row, boolean _)
+                        && !row.timedOut());
     }
 
     @ParameterizedTest

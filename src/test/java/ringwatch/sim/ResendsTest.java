@@ -46,7 +46,7 @@ class ResendsTest {
         var row = cluster.decide(cluster.leader(), asJson);
 
         assertThat(cluster.submit(cluster.leader(), later)).isInstanceOf(Outcome.PossibleDuplicate.class);
-        assertThat(sendAtOnce(cluster.leader(), payment)).containsExactly(new Outcome.Decided(row));
+        assertThat(sendAtOnce(cluster.leader(), payment)).containsExactly(new Outcome.Decided(row, true));
     }
 
     @Test
@@ -57,7 +57,7 @@ class ResendsTest {
         var row = cluster.decide(cluster.leader(), first);
 
         assertThat(sendAtOnce(cluster.leader(), again)).containsExactly(new Outcome.PossibleDuplicate());
-        assertThat(sendAtOnce(cluster.leader(), first)).containsExactly(new Outcome.Decided(row));
+        assertThat(sendAtOnce(cluster.leader(), first)).containsExactly(new Outcome.Decided(row, true));
     }
 
     @Test
@@ -95,7 +95,7 @@ class ResendsTest {
     void itIsOneOfWhatFormat4SavedAndItsPayeeGetsTheWholeCheck() {
         var old = SimulatedCluster.inFormat(4, 1);
         var row = old.decide(old.leader(), asJson);
-        assertThat(asRefusedToday(old, payment)).isEqualTo(new Outcome.Decided(row));
+        assertThat(asRefusedToday(old, payment)).isEqualTo(new Outcome.Decided(row, true));
 
         new Staff(old)
                 .save(null, new Event.Account(payment.payee(), null, null, "MM"), new Event.HighRisk("MM", false));
@@ -107,7 +107,7 @@ class ResendsTest {
     void thatCheckAlsoFindsAPayeeWhoIsNowAMule() {
         var old = SimulatedCluster.inFormat(4, 1);
         var row = old.decide(old.leader(), asJson);
-        assertThat(asRefusedToday(old, payment)).isEqualTo(new Outcome.Decided(row));
+        assertThat(asRefusedToday(old, payment)).isEqualTo(new Outcome.Decided(row, true));
 
         new Staff(old).save(null, new Event.Flagged(payment.payee(), Flag.MULE, false));
 
@@ -118,7 +118,7 @@ class ResendsTest {
     void aMarkForNoneIsNoKey() {
         var row = cluster.decide(cluster.leader(), withKey("N/A"));
 
-        assertThat(cluster.submit(cluster.leader(), withKey("NULL"))).isEqualTo(new Outcome.Decided(row));
+        assertThat(cluster.submit(cluster.leader(), withKey("NULL"))).isEqualTo(new Outcome.Decided(row, true));
     }
 
     @Test
@@ -127,7 +127,7 @@ class ResendsTest {
         cluster.faults.lagInLog(behind, Nanos.millis(300));
         var row = cluster.decide(cluster.leader(), inCapitals);
 
-        assertThat(sendAtOnce(behind, payment)).containsExactly(new Outcome.Decided(row));
+        assertThat(sendAtOnce(behind, payment)).containsExactly(new Outcome.Decided(row, true));
     }
 
     @ParameterizedTest
@@ -138,7 +138,8 @@ class ResendsTest {
         var outcomes =
                 jsonIsFirst ? sendAtOnce(cluster.leader(), json, payment) : sendAtOnce(cluster.leader(), payment, json);
 
-        assertThat(outcomes.getLast()).isInstanceOf(Outcome.Decided.class).isEqualTo(outcomes.getFirst());
+        var row = ((Outcome.Decided) outcomes.getFirst()).row();
+        assertThat(outcomes).containsExactly(new Outcome.Decided(row, false), new Outcome.Decided(row, true));
     }
 
     @Test

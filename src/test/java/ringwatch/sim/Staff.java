@@ -5,10 +5,13 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.Blueprint;
@@ -17,6 +20,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.SignedChange;
 import ringwatch.base.model.Transfer;
@@ -118,6 +122,15 @@ final class Staff {
 
     /** A bank's outcomes and reports. The node makes their events, so the checkers learn of each as it is offered. */
     static CompletableFuture<List<OutcomeRequest.Fate>> tell(Host host, Service node, List<OutcomeRequest.Line> lines) {
+        return tell(host, node, lines, OutcomeRequest.ANYHOW, Runnable::run);
+    }
+
+    static CompletableFuture<List<OutcomeRequest.Fate>> tell(
+            Host host,
+            Service node,
+            List<OutcomeRequest.Line> lines,
+            Supplier<CompletionStage<Precondition>> right,
+            Executor executor) {
         var intake = proxy(Intake.class, (_, _, arguments) -> {
             var amendment = (Amendment) arguments[0];
             host.observer.accept(new Seen.Sent(amendment.events(), null));
@@ -130,7 +143,7 @@ final class Staff {
                 Service.class,
                 (_, method, arguments) -> method.getName().equals("intake") ? intake : method.invoke(node, arguments));
         return OutcomeRequest.save(
-                watched, lines, new Grant("", "north", Grant.Role.BANK), author(host, null), Runnable::run);
+                watched, lines, new Grant("", "north", Grant.Role.BANK), author(host, null), right, executor);
     }
 
     private static <T> T proxy(Class<T> type, InvocationHandler handler) {

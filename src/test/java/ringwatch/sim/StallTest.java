@@ -86,7 +86,8 @@ class StallTest {
 
         var rows = sent.subList(sent.size() / 2, sent.size()).stream()
                 .flatMap(transfer -> cluster.clients.outcomes(transfer.id()).stream())
-                .flatMap(outcome -> outcome instanceof Outcome.Decided(var row) ? Stream.of(row) : Stream.empty());
+                .flatMap(outcome ->
+                        outcome instanceof Outcome.Decided(var row, boolean _) ? Stream.of(row) : Stream.empty());
         assertThat(rows).hasSizeGreaterThan(2000).noneMatch(Row::timedOut);
     }
 }

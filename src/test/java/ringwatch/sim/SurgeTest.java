@@ -78,7 +78,7 @@ class SurgeTest {
         cluster.healAndCheck();
         long slowestNanos = 0;
         for (var each : banks.tries) {
-            if (each.outcome() instanceof Outcome.Decided(var row)) {
+            if (each.outcome() instanceof Outcome.Decided(var row, boolean _)) {
                 slowestNanos = Math.max(slowestNanos, readNanos.getOrDefault(row.id(), 0L) - each.sentNanos());
             }
         }

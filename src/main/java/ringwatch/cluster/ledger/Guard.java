@@ -120,8 +120,8 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Th
 
     /** A node has worked out from the other fields whether it undoes or pays its transfer. */
     private Need needOf(PaymentOutcome outcome, Signature sender) {
-        boolean isFormat7 = format >= 7;
-        var asked = new Event.OutcomeTold(outcome);
+        boolean isAsAsked = LogRule.OUTCOMES_WAIT_AS_ASKED.holdsIn(format);
+        var asked = new Event.OutcomeTold(isAsAsked ? outcome.asAsked() : outcome);
         return switch (outcome) {
             case PaymentOutcome(
                     var _,
@@ -136,7 +136,7 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Th
                     long paysMinor,
                     long _,
                     long _) -> {
-                if (sender.isOfFolder() && (isFormat7 || paysMinor == 0)) {
+                if (sender.isOfFolder() && (isAsAsked || paysMinor == 0)) {
                     yield OneName.FOLDER;
                 } else if (paysMinor > 0) {
                     yield unless(!rules.needsApprovalToRelease(paysMinor), OneName.BELOW_THE_AMOUNT, asked);

@@ -38,7 +38,9 @@ enum LogRule {
     /** A file's dialect is charged once for all that share it, and the oldest files make room for new ones. */
     FORGETS_OLDEST_FILES(7),
     /** What is said of a transfer or an account counts as a change of all cases that have it, and a report as one of its payee. */
-    REMARKS_ARE_WRITTEN(7);
+    REMARKS_ARE_WRITTEN(7),
+    /** A request for an outcome stores no effect, and ends once that outcome is saved. No outcome of the folder's token waits. */
+    OUTCOMES_WAIT_AS_ASKED(7);
 
     private final int since;
 

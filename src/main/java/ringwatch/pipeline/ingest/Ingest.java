@@ -338,7 +338,7 @@ public final class Ingest implements Intake {
     }
 
     private void onAnswered(Ticket ticket, Outcome outcome) {
-        boolean inTime = outcome instanceof Outcome.Decided(Row row) && !row.timedOut();
+        boolean inTime = outcome instanceof Outcome.Decided(Row row, boolean _) && !row.timedOut();
         admission.onAnswered(ticket, !inTime, loop.nowNanos());
         if (ticket.submission.isPaced()) {
             pacer.onAnswered();

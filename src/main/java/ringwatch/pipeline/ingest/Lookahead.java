@@ -66,7 +66,7 @@ final class Lookahead {
             var row = found.filter(first -> Inquiry.wouldFind(transfer, first))
                     .filter(first -> resends.match(transfer, first) == Match.SAME)
                     .map(StoredTransfer::row);
-            row.ifPresent(decided -> submission.answerOutOfTurn(line, new Outcome.Decided(decided)));
+            row.ifPresent(decided -> submission.answerOutOfTurn(line, new Outcome.Decided(decided, true)));
             then.accept(row.isPresent());
         });
     }

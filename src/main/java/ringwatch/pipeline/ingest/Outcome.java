@@ -7,8 +7,12 @@ import ringwatch.base.model.Row;
 
 /** What became of one transfer that was sent. */
 public sealed interface Outcome {
-    /** Saved and decided, by this request or an earlier one. */
-    record Decided(Row row) implements Outcome {}
+    /** Saved and decided. If that was by an earlier request, more may have become of it since. */
+    record Decided(Row row, boolean isResend) implements Outcome {
+        public Decided(Row row) {
+            this(row, false);
+        }
+    }
 
     /** Saved. The decision could not be recorded yet, and will be. */
     record Undecided(long position) implements Outcome {}

@@ -139,6 +139,9 @@ final class Replies {
                     loop.after(
                             Math.max(ASK_AGAIN_NANOS, (loop.nowNanos() - ticket.arrivedNanos) / 8),
                             () -> ask(ticket, job));
+                } else if (outcome instanceof Outcome.Decided(Row row, boolean _)
+                        && row.position() == ticket.position) {
+                    answer(ticket, new Outcome.Decided(row));
                 } else {
                     answer(ticket, outcome);
                 }

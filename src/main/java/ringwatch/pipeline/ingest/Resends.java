@@ -64,7 +64,8 @@ public final class Resends {
         return switch (match) {
             case OTHER -> new Outcome.Conflict(first.payment() instanceof Event.History);
             case UNSURE -> new Outcome.PossibleDuplicate();
-            case SAME, PRESUMED -> row == null ? new Outcome.Undecided(first.position()) : new Outcome.Decided(row);
+            case SAME, PRESUMED ->
+                row == null ? new Outcome.Undecided(first.position()) : new Outcome.Decided(row, true);
         };
     }
 }

@@ -89,14 +89,20 @@ record CaseViews(Service service, Currency currency) {
     /** Whether its money moved, and its outcomes once it has one. */
     Json.Members movement(TransferFile file, boolean withNames) {
         return json -> {
-            json.writeStringProperty("money", Choices.label(file.movement()));
+            money(file).write(json);
             outcomes(file, withNames).write(json);
+        };
+    }
+
+    static Json.Members money(TransferFile file) {
+        return json -> {
+            json.writeStringProperty("money", Choices.label(file.movement()));
+            file.outcomes().kind().ifPresent(kind -> json.writeStringProperty("outcome", Choices.label(kind)));
         };
     }
 
     private Json.Members outcomes(TransferFile file, boolean withNames) {
         return json -> file.outcomes().kind().ifPresent(kind -> {
-            json.writeStringProperty("outcome", Choices.label(kind));
             if (kind == PaymentOutcome.Kind.RETURNED) {
                 json.writeStringProperty("returned", Amounts.format(file.returnedMinor(), currency));
             }

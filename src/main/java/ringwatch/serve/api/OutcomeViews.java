@@ -22,7 +22,7 @@ final class OutcomeViews {
 
     static Answer answer(Outcome outcome) {
         return switch (outcome) {
-            case Outcome.Decided(Row row) -> new Answer(200, Views.row(row));
+            case Outcome.Decided(Row row, boolean _) -> new Answer(200, Views.row(row));
             case Outcome.Undecided(long position) -> new Answer(202, Views.position(position));
             case Outcome.Conflict conflict -> new Problem(409, detail(conflict)).answer();
             case Outcome.PossibleDuplicate _ -> new Problem(409, POSSIBLE_DUPLICATE).answer();
@@ -36,7 +36,7 @@ final class OutcomeViews {
     /** A hold is pending, not rejected: that is for an analyst to say. */
     static Status status(Outcome outcome) {
         return switch (outcome) {
-            case Outcome.Decided(Row row) ->
+            case Outcome.Decided(Row row, boolean _) ->
                 new Status(
                         row.decision() == Decision.APPROVE ? Status.Code.ACCP : Status.Code.PDNG,
                         row.decision().label(),

@@ -26,6 +26,7 @@ import ringwatch.base.model.Uuids;
 import ringwatch.pipeline.ingest.Outcome;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.History;
+import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.iso.Item;
 import ringwatch.serve.iso.Pacs002Writer;
 import ringwatch.serve.iso.Pacs008Reader;
@@ -43,19 +44,37 @@ final class TransferRoutes {
             <IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><DbtrAcct><Id><IBAN>A</IBAN></Id></DbtrAcct>
             <CdtrAcct><Id><IBAN>B</IBAN></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>""";
 
-    /** What became of a request's valid transfers, in order, and by position the resolutions that it waited for. */
-    private record Results(String idPrefix, List<Outcome> outcomes, Map<Long, History.Entry> resolutions) {
-        History.@Nullable Entry resolutionOf(Outcome outcome) {
-            return !resolutions.isEmpty() && outcome instanceof Outcome.Decided(Row row)
-                    ? resolutions.get(row.position())
-                    : null;
+    /** What became of a request's valid transfers, in order. By position, the resolutions that it waited for, and its resends that have ended. */
+    private record Results(
+            String idPrefix,
+            List<Outcome> outcomes,
+            Map<Long, History.Entry> resolutions,
+            Map<Long, TransferFile> ended) {
+
+        Answer withSequel(Answer answer, Outcome outcome) {
+            var file = of(outcome, ended);
+            var resolution = file == null
+                    ? of(outcome, resolutions)
+                    : file.history().resolution().orElse(null);
+            var resolved = resolution == null ? answer : answer.and(CaseViews.resolution(idPrefix, resolution));
+            return file == null ? resolved : resolved.and(CaseViews.money(file));
         }
 
         Status statusOf(Outcome outcome) {
-            var resolution = resolutionOf(outcome);
+            var file = of(outcome, ended);
+            if (file != null) {
+                return TransferStatusRoutes.statusOf(file);
+            }
+            var resolution = of(outcome, resolutions);
             return resolution == null
                     ? OutcomeViews.status(outcome)
                     : OutcomeViews.status(resolution.action().verb());
+        }
+
+        private static <T> @Nullable T of(Outcome outcome, Map<Long, T> byPosition) {
+            return !byPosition.isEmpty() && outcome instanceof Outcome.Decided decided
+                    ? byPosition.get(decided.row().position())
+                    : null;
         }
     }
 
@@ -87,8 +106,8 @@ final class TransferRoutes {
     private void warmUp() {
         var json = SAMPLE_JSON.getBytes(UTF_8);
         var xml = SAMPLE_XML.replace("EUR", currency.getCurrencyCode()).getBytes(UTF_8);
-        var results =
-                new Results("", List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0))), Map.of());
+        var results = new Results(
+                "", List.of(new Outcome.Decided(new Row(Name.of("T"), 1, List.of(), 0, 0))), Map.of(), Map.of());
         var parse = new OldResends(parser, "", false, 0, AccountPatterns.NONE);
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
             inJson(RequestRows.read(BodyType.JSON, json, Schema.TRANSFER, Declarations.NONE, parse), results);
@@ -122,25 +141,34 @@ final class TransferRoutes {
         var patience = Patience.of(service, call);
         call.workers().onBadRows(batch.faults());
         var decided = resends.decide(call, service, batch, valid -> save(call, valid));
-        if (patience == null) {
-            return call.after(
-                    decided.toCompletableFuture(),
-                    outcomes -> answer(new Results(call.idPrefix(), outcomes, Map.of()), reply));
-        }
         return decided.thenComposeAsync(
                 outcomes -> {
-                    var timeouts = outcomes.stream()
-                            .flatMap(each -> each instanceof Outcome.Decided(Row row) && row.timedOut()
-                                    ? Stream.of(row)
-                                    : Stream.empty())
-                            .toList();
-                    return timeouts.isEmpty()
-                            ? answer(new Results(call.idPrefix(), outcomes, Map.of()), reply)
-                                    .now()
+                    var timeouts = patience == null ? List.<Row>of() : timeoutsAmong(outcomes);
+                    return patience == null || timeouts.isEmpty()
+                            ? answer(call, outcomes, Map.of(), reply)
                             : patience.resolutionsOf(timeouts)
-                                    .thenApply(found -> answer(new Results(call.idPrefix(), outcomes, found), reply));
+                                    .thenCompose(found -> answer(call, outcomes, found, reply));
                 },
                 call.executor());
+    }
+
+    private static List<Row> timeoutsAmong(List<Outcome> outcomes) {
+        return outcomes.stream()
+                .flatMap(each -> each instanceof Outcome.Decided(Row row, boolean _) && row.timedOut()
+                        ? Stream.of(row)
+                        : Stream.empty())
+                .toList();
+    }
+
+    private CompletionStage<Reply> answer(
+            Call call, List<Outcome> outcomes, Map<Long, History.Entry> resolutions, Function<Results, Reply> reply) {
+        if (!PresentStates.areNeededFor(outcomes)) {
+            return answer(new Results(call.idPrefix(), outcomes, resolutions, Map.of()), reply)
+                    .now();
+        }
+        return PresentStates.read(service, outcomes, call.executor())
+                .thenApply(
+                        now -> answer(new Results(call.idPrefix(), now.outcomes(), resolutions, now.ended()), reply));
     }
 
     private Reply answer(Results results, Function<Results, Reply> reply) {
@@ -182,12 +210,11 @@ final class TransferRoutes {
         for (int i = 0; i < outcomes.size(); i++) {
             var answer = OutcomeViews.answer(outcomes.get(i));
             // A row never changes, so one that is stored under another spelling of the id shows that.
-            if (outcomes.get(i) instanceof Outcome.Decided(Row row)
+            if (outcomes.get(i) instanceof Outcome.Decided(Row row, boolean _)
                     && isUnderOtherId(batch.values().get(i), row)) {
                 answer = answer.withId(row.id().toString().substring(results.idPrefix.length()));
             }
-            var resolution = results.resolutionOf(outcomes.get(i));
-            answers.add(resolution == null ? answer : answer.and(CaseViews.resolution(results.idPrefix, resolution)));
+            answers.add(results.withSequel(answer, outcomes.get(i)));
         }
         return batch.reply(answers);
     }

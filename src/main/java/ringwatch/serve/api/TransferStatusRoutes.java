@@ -44,16 +44,20 @@ final class TransferStatusRoutes {
         Supplier<RuntimeException> missing =
                 () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id));
         var patience = Patience.of(service, call);
-        Function<StoredTransfer, CompletionStage<TransferFile>> read = stored -> call.read(
-                Read.after(service.fileOf(stored), service.casework().lookups()::withAllOutcomes),
-                missing,
-                file -> file);
+        Function<StoredTransfer, CompletionStage<TransferFile>> read =
+                stored -> call.read(Read.after(service.fileOf(stored), this::withAllOutcomes), missing, file -> file);
         return call.read(new TransferInPath(service, call).find(), missing, stored -> stored)
                 .thenCompose(read)
                 .thenCompose(file -> patience != null && file.isWaiting()
                         ? patience.outlast(file).thenCompose(_ -> read.apply(file.stored()))
                         : CompletableFuture.completedFuture(file))
                 .thenApply(file -> reply(call, id, file));
+    }
+
+    private CompletableFuture<Read<TransferFile>> withAllOutcomes(TransferFile file) {
+        return file.outcomes().listsAll()
+                ? CompletableFuture.completedFuture(new Read.Found<>(file))
+                : service.casework().lookups().withAllOutcomes(file);
     }
 
     private Reply reply(Call call, String id, TransferFile file) {

@@ -11,6 +11,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
+import ringwatch.base.model.Row;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.query.Inquiries;
@@ -41,6 +42,12 @@ public final class Lookups {
                         readers.archive.keys.shard(file.transfer().id()),
                         new Archive.AllOutcomesOf(file.position()),
                         all -> done.accept(new Read.Found<>(file.with(all)))));
+    }
+
+    /** It asks only the log, and reads no shard. */
+    public CompletableFuture<Read<List<Row>>> mayHaveEnded(List<Row> rows, Waits waits) {
+        return inquiries.ofLedger(_ ->
+                rows.stream().filter(row -> waits.mayHaveEnded(row.position())).toList());
     }
 
     /** The returns that wait for a second approval. Whoever takes them goes through the requests, and not the front loop. */

@@ -50,6 +50,11 @@ public final class Waits {
         return transferPosition > knownAfter;
     }
 
+    /** False only if the transfer has neither a resolution nor an outcome, as far as this node has followed the log. */
+    boolean mayHaveEnded(long transferPosition) {
+        return !knowsAllOf(transferPosition) || ends.containsKey(transferPosition);
+    }
+
     /** Completes once none of these transfers waits or the time is up, with their resolutions by their positions. Any thread may call. */
     public CompletableFuture<Map<Long, History.Entry>> await(List<Long> positions, long nanos) {
         var caller = new Caller(positions.stream().distinct().toList());

@@ -60,8 +60,9 @@ class CaseworkIT extends CaseworkStory {
             int released = ana.post(path, "{'action':'release','why':'a'}").status();
 
             assertThat(List.of(released, rejecting.join().status())).containsExactlyInAnyOrder(200, 409);
-            assertThat(north.submit(transfer("held" + i, "P" + i, "M1", "10")).ok())
-                    .isEqualTo(row);
+            var again = north.submit(transfer("held" + i, "P" + i, "M1", "10")).ok();
+            assertThat(again.properties()).containsAll(row.properties());
+            assertThat(again.get("money").asString()).isEqualTo(released == 200 ? "paid" : "undone");
             winners.add("held" + i + (released == 200 ? " release" : " reject"));
         }
 

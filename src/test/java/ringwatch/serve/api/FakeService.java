@@ -78,6 +78,7 @@ class FakeService implements Service, Intake, Results, Imports {
     volatile Supplier<CompletableFuture<Read<List<Grant>>>> grants = () -> found(inForce);
     volatile Read<StoredTransfer> stored = new Read.Missing<>();
     volatile List<Alert> alerts = List.of();
+    volatile Read<List<Row>> ended = new Read.Found<>(List.of());
     volatile @Nullable String refusal;
     volatile String problem = "";
     volatile List<HardChecks> hardChecks = List.of();
@@ -144,6 +145,11 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public CompletableFuture<Read<List<String>>> banks() {
         return found(List.of("a", "b"));
+    }
+
+    @Override
+    public CompletableFuture<Read<List<Row>>> mayHaveEnded(List<Row> rows) {
+        return CompletableFuture.completedFuture(ended);
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import ringwatch.tools.cli.LocalCluster;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A stall costs a clean payment only a moment, and a caller can wait for what becomes of hers. */
 class LateChecksIT {
@@ -67,7 +68,7 @@ class LateChecksIT {
         cluster.restart();
         assertThat(submit(bank, "wait=10", Reply.JSON, transfer("one", "A", "B", "5"))
                         .ok())
-                .isEqualTo(one);
+                .isEqualTo(((ObjectNode) one).put("money", "paid"));
         assertThat(cluster.run("audit").succeeded().out()).containsPattern("ok +A late check released only .*\\([1-9]");
     }
 

@@ -60,6 +60,8 @@ class ReturnsIT extends CaseworkStory {
 
         assertThat(statuses(send(hub, rejection("ME", "E1", "")))).containsExactly(200);
 
+        assertThat(admin.get("/v1/approvals/" + id).ok().get("approval").asString())
+                .isEqualTo("overtaken");
         assertThat(admin.post("/v1/approvals/" + id, "{'approve':true}").status())
                 .isEqualTo(409);
         assertThat(state(uetr)).isEqualTo("paid");

@@ -51,7 +51,9 @@ class SwitchIT extends CaseworkStory {
                         "{'action':'release','why':'A secret'}")
                 .ok();
 
-        assertThat(north.submit(transfer("same", "A", "MULE", "10")).ok()).isEqualTo(first);
+        var again = north.submit(transfer("same", "A", "MULE", "10"));
+        assertThat(again.ok().properties()).containsAll(first.properties());
+        assertThat(again.body()).contains("undone").doesNotContain("A secret");
         assertThat(as("north", "/v1/transfers/same", "").ok())
                 .isEqualTo(north.get("/v1/transfers/same").ok());
         assertThat(as("Süd 1+1", "/v1/transfers/hers", "").status()).isEqualTo(404);
