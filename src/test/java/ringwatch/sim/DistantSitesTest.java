@@ -78,7 +78,7 @@ class DistantSitesTest {
         var mend = hub.faults.cutOff(site, hub.hosts, Faults.Way.BOTH);
         hub.runFor(ofSeconds(8));
         var thaw = hub.faults.freeze(hub.scheduler.pick(hub.followers().stream()
-                .filter(host -> seats.contains(host.id) && !site.contains(host))
+                .filter(host -> host.id < 5 && !site.contains(host))
                 .toList()));
         hub.runFor(ofSeconds(1));
         thaw.run();
