@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Iterator
-from dataclasses import replace
+from dataclasses import asdict, replace
 
 from record import Json
 
@@ -29,9 +29,20 @@ class Author:
         scenes = [self._stale, self._stale, self._blind, self._fresh, self._anything]
         scenes += [self._outcomes, self._verdicts, self._left_to_a_bank, self._halves, self._flags]
         weights = [self._random.choice((0.2, 1, 4)) for _ in scenes]
-        while True:
+        for _ in range(self._random.randint(1, 14)):
             yield from self._random.choices(scenes, weights)[0]()
             yield from self._answer_a_request()
+        yield self._race()
+
+    def _race(self) -> Step:
+        pick, waiting = self._random, self._story.waiting(self._story.view)
+        steps = [replace(self._ending(), page="fresh") for _ in range(4)] + [self._banks_resolution()]
+        steps += [Step(pick.choice(ADMINS), "approve", r.subject, "fresh", {"of": r.step.verb}) for r in waiting] * 3
+        step = pick.choice(steps)
+        who = pick.choice([name for name in ANALYSTS if name != step.who])
+        notes = [Step(who, "note", on) for on in (self._transfer(), self._account(), self._case())]
+        rival = pick.choice([*notes, Step(who, "report", self._transfer()), self._report()])
+        return replace(step, how=step.how | {"beside": asdict(rival)})
 
     def _opening(self) -> Iterator[Step]:
         pick = self._random

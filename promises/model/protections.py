@@ -26,6 +26,7 @@ def judge(story: Story, turn: Turn) -> Iterator[str]:
         if any(story.payments[alert.transfer].tick > turn.page.tick > BLIND for alert in closed):
             yield "false_alarm from a stale page closes a later alert"
     asked = turn.answer.status == 202 and turn.answer.body.get("id") not in turn.before.requests
+    asked &= turn.step.how.get("via") != "flags"
     if verb in ENDS_A_PROTECTION and (asked or turn.before.accounts[subject] != turn.after.accounts[subject]):
         # A feed of reference data vouches only for its position, and trust has no warnings but what a page missed.
         if _page(turn).tick != BLIND or not (verb == "trust" or turn.deed.how.get("via") == "flags"):
@@ -39,15 +40,18 @@ def _page(turn: Turn) -> Page:
     asked = turn.request.page
     if turn.page.tick == BLIND:
         return asked
-    return replace(asked, tick=max(turn.page.tick, asked.tick), text=turn.page.text + asked.text, body=turn.page.body)
+    newer = max(turn.page, asked, key=lambda page: page.tick)
+    return replace(asked, tick=newer.tick, text=turn.page.text + asked.text, alerts=newer.alerts)
 
 
 def _passed_over(story: Story, turn: Turn, subject: str, around: set[str], verb: str) -> Iterator[str]:
     authors = {turn.step.who} | (turn.request.askers if turn.request else set())
-    since = story.payments[subject].tick if verb == "release" else None
+    # A row of reference data says only that it undoes no newer row.
+    flags_count = turn.deed.how.get("via") != "flags" or verb == "unflag_mule"
     for warning in standing.warnings(story, subject, around, verb):
-        if warning.by not in authors and (missed := standing.unseen(warning, _page(turn), since)):
-            yield f"{turn.step.way} from {missed} passes over {standing.describe(warning, subject)}"
+        missed = standing.unseen(story, warning, _page(turn), subject)
+        if missed and warning.by not in authors and (flags_count or warning.kind != "flag"):
+            yield f"{turn.step.way} from {missed} passes over {standing.describe(story, warning, subject, around)}"
 
 
 def _objections(story: Story, turn: Turn, transfer: str) -> frozenset[str]:
@@ -103,6 +107,7 @@ def _automatic_release(story: Story, turn: Turn, transfer: str) -> Iterator[str]
     if turn.step.verb in ("false_alarm", "approve", "put_back", "confirm", *ENDS_A_PROTECTION):
         return
     view = turn.before if transfer in turn.before.transfers else turn.after
-    for warning in standing.warnings(story, transfer, standing.around_transfer(story, view, transfer), "release"):
-        if standing.unseen(warning, Page(), payment.tick):
-            yield f"{by} passes over {standing.describe(warning, transfer)}"
+    around = standing.around_transfer(story, view, transfer)
+    for warning in standing.warnings(story, transfer, around, "release"):
+        if standing.unseen(story, warning, Page(), transfer):
+            yield f"{by} passes over {standing.describe(story, warning, transfer, around)}"

@@ -35,4 +35,13 @@ def _loosened(story: Story, turn: Turn) -> Iterator[tuple[str, bool]]:
             if now == "undone" != was:
                 yield "undoes a transfer", True
             elif now == "paid" != was and needs_second_name(turn.rules, story.payments[name]):
+                if _was_paid_before_the_return(story, turn):
+                    continue
                 yield "pays a large transfer", True
+
+
+def _was_paid_before_the_return(story: Story, turn: Turn) -> bool:
+    """To take a return back makes no stop a payment if the transfer would have been paid had it never been made."""
+    file, then = turn.before.transfers[turn.subject], story.payments[turn.subject].outcomes.after(turn.deed.how)
+    takes_back = turn.deed.how["outcome"] == "return_rejected"
+    return takes_back and then is not None and then.money(file["decision"], file["resolution"]) == "paid"

@@ -7,11 +7,12 @@ from .story import BLIND, Page, Story, Warned
 from .view import Alert, View
 
 # These stop an action that was sent with no page. A release is also stopped by all that came since its transfer.
-LASTING = ("note", "report", "decline")
+LASTING = ("note", "decline")
 # These are said in words, which a page must show.
 WORDED = ("note", "report")
 # A 409 with `despite` lists these.
 OBJECTING = ("flag", "confirm", "decline", "reopen", "open_case")
+OF_THE_PAYEE = ("mule", "report", "reported")
 
 
 def accounts_of(story: Story, view: View, transfer: str) -> set[str]:
@@ -41,9 +42,6 @@ def account_of_case(story: Story, alert: Alert) -> str | None:
     return {"from_mule": payment.payer}.get(alert.kind, payment.payee if alert.kind in OF_THE_PAYEE else None)
 
 
-OF_THE_PAYEE = ("mule", "report", "reported")
-
-
 def warnings(story: Story, subject: str, around: set[str], verb: str) -> list[Warned]:
     """Those that stand against ending a protection of the subject with that verb."""
     found = []
@@ -61,22 +59,31 @@ def warnings(story: Story, subject: str, around: set[str], verb: str) -> list[Wa
     return found
 
 
-def unseen(warning: Warned, page: Page, since: int | None) -> str | None:
-    """Says how a page missed it, if it did. `since` is the tick of the transfer that is to be released."""
+def unseen(story: Story, warning: Warned, page: Page, subject: str) -> str | None:
+    """Says how a page missed it, if it did."""
+    payment = story.payments.get(subject)
     if warning.kind in OBJECTING and warning.tick < page.warned:
         return None
     if page.tick == BLIND:
-        newer = since is not None and warning.tick > since and warning.kind != "confirm"
-        return "no page" if warning.kind in LASTING or newer else None
+        newer = payment is not None and warning.tick > payment.tick
+        if warning.kind == "report":
+            # A payment's check has weighed the reports before it, and a case of reports is about its first.
+            first = next(w for w in story.warnings if w.kind == "report" and w.concerns[2] == warning.concerns[2])
+            return "no page" if (newer if payment else warning is not first or subject != first.concerns[2]) else None
+        return "no page" if warning.kind in LASTING or (newer and warning.kind != "confirm") else None
     if warning.tick > page.tick:
         return "a stale page"
-    if warning.kind in WORDED and "seen" in page.body and warning.text not in page.text:
+    # A later alert may have tied older words to the subject.
+    if warning.kind in WORDED and page.alerts == len(story.view.alerts) and warning.text not in page.text:
         return "a page that hid it"
     return None
 
 
-def describe(warning: Warned, subject: str) -> str:
+def describe(story: Story, warning: Warned, subject: str, around: set[str]) -> str:
     said_of = warning.concerns[0]
+    if warning.kind == "report" and around.isdisjoint(warning.concerns[::2]):
+        payee = story.payments[subject].payee if subject in story.payments else subject
+        return f"a report against {'its payee' if payee == warning.concerns[1] else 'another of its accounts'}"
     return f"a {warning.kind} on {'it' if said_of == subject else 'a related ' + sort_of(said_of)}"
 
 

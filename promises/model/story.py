@@ -19,6 +19,8 @@ class Page:
     text: str = ""
     body: Json = field(default_factory=dict)
     position: int | None = None
+    # How many alerts the story had, if this is a page that shows warnings.
+    alerts: int | None = None
     # From a 409 that listed objections: its tick, its `despite`, and the objections that stood then.
     warned: int = BLIND
     despite: object = None
@@ -51,7 +53,7 @@ class Warned:
     kind: str
     by: str
     tick: int
-    # What it was said of comes first.
+    # What it was said of. A report also has the payee and its case.
     concerns: tuple[str, ...]
     # The words of a note or a report, or the verb that was declined.
     text: str = ""

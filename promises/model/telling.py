@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from record import Json
 
-from . import calls, effects, lawful, memory, protections, second_names, standing
+from . import calls, effects, lawful, memory, protections, races, second_names, standing
 from .client import Answer, Client
 from .money import Outcomes
 from .steps import ANSWERS, REST, Step
@@ -29,6 +29,7 @@ class Telling:
         self.over = False
         self._script = script(self.story)
         self._turn: Turn | None = None
+        self._rivals_answer: Answer | None = None
 
     def choose(self) -> Step:
         self.steps.append(next(self._script, REST))
@@ -47,18 +48,23 @@ class Telling:
         if step.page in ("open", "fresh"):
             read = await story.client.call(step.who, path)
             if read.taken:
-                story.pages[step.who, path] = Page(tick, read.text, read.body, read.position)
+                alerts = len(story.view.alerts) if "seen" in read.body else None
+                story.pages[step.who, path] = Page(tick, read.text, read.body, read.position, alerts)
             else:
                 story.pages.pop((step.who, path), None)
         page = Page() if step.page == "none" else story.pages.get((step.who, path))
         if step.page == "open" or page is None:
             return
-        answer = await calls.send(story, step, subject, request, page, tick)
+        sending = calls.send(story, step, subject, request, page, tick)
+        if rival := races.rival_of(step):
+            answer, self._rivals_answer = await races.run(story, rival, tick, sending)
+        else:
+            answer = await sending
         if "despite" in answer.body:
             overruled = standing.objections(story, story.view, subject)
             warned = replace(page, warned=tick, despite=answer.body["despite"], overruled=overruled)
             story.pages[step.who, path] = warned
-            if step.how.get("anyway"):
+            if step.how.get("anyway") and not rival:
                 page, answer = warned, await calls.send(story, step, subject, request, warned, tick)
         self.answers[-1] = answer
         if answer.resent and answer.status != 200:
@@ -88,6 +94,11 @@ class Telling:
         turn.after = await look(
             story.client, story.prefix, ids, last, lambda id: news is None or id in sent or f'"{id}"' in news
         )
+        if rival := races.rival_of(turn.step):
+            self.over = True
+            for kind in races.judge(story, turn, rival, self._rivals_answer):
+                self.fail(kind)
+            return
         memory.note_requests(story, turn)
         for judge in (protections.judge, second_names.judge, lawful.judge, effects.judge):
             for kind in judge(story, turn):
