@@ -107,6 +107,47 @@ class PartiesTest {
     }
 
     @Test
+    void aReportThatRepeatsOneFromBeforeFormat6IsJudgedByTheVerdictsSinceThat() {
+        for (var verdict : List.of(Action.Verb.CONFIRM, Action.Verb.FALSE_ALARM)) {
+            var cluster = sevenNodes();
+            var staff = new Staff(cluster);
+            staff.save(null, Graded.change(Graded.DEFAULTS));
+            var scam = saved(cluster, "SCAM");
+            var caseId = Alert.ofReport(scam.transfer(), scam.position(), false).caseId();
+            staff.save(null, onCase(caseId, verdict));
+
+            // By itself, a bank's would not be enough, and an analyst's would.
+            var again = new Action.Report(PAYEE, caseId, verdict == Action.Verb.CONFIRM, scam.position());
+            staff.save(
+                    null,
+                    new Event.Acted(Action.reporting(scam.transfer(), scam.position(), "north", 1, "a scam")
+                            .counting(again, null)));
+
+            assertThat(cluster.decide(cluster.leader(), payment("NEXT")).reasons())
+                    .isEqualTo(verdict == Action.Verb.CONFIRM ? List.of(Reason.REPORTED) : List.of());
+            cluster.healAndCheck();
+        }
+    }
+
+    @Test
+    void aNewReportHidesNoConfirmedOneOnceTheFalseAlarmBetweenThemIsUndone() {
+        var cluster = sevenNodes();
+        var staff = new Staff(cluster);
+        staff.save(null, Graded.change(Graded.DEFAULTS));
+        var scam = saved(cluster, "SCAM");
+        var caseId = Alert.ofReport(scam.transfer(), scam.position(), false).caseId();
+
+        staff.save(null, report(scam, "north", true, false));
+        staff.save(null, onCase(caseId, Action.Verb.CONFIRM));
+        staff.save(null, onCase(caseId, Action.Verb.FALSE_ALARM));
+        staff.save(null, report(scam, "north", true, false));
+        staff.save(null, onCase(caseId, Action.Verb.REOPEN));
+
+        assertThat(cluster.decide(cluster.leader(), payment("NEXT")).reasons()).containsExactly(Reason.REPORTED);
+        cluster.healAndCheck();
+    }
+
+    @Test
     void trustingAnAccountAndWatchingAReasonWaitForASecondName() {
         var staff = new Staff(SimulatedCluster.withSeed(1));
         var ada = staff.hire("ada", Grant.Role.ADMIN);
@@ -153,6 +194,14 @@ class PartiesTest {
     private static Witness.First saved(SimulatedCluster cluster, String id) {
         cluster.decide(cluster.leader(), payment(id));
         return cluster.witness.first(Name.of(id)).orElseThrow();
+    }
+
+    private static SimulatedCluster sevenNodes() {
+        return new SimulatedCluster(1, _ -> new Shape(7, 0, 12, ofMillis(300), ofMinutes(10)));
+    }
+
+    private static Event onCase(String id, Action.Verb verb) {
+        return new Event.Acted(new Action(Action.Target.CASE, Name.of(id), verb, "ana", 1, "", 0, 0));
     }
 
     private static Transfer payment(String id) {
@@ -209,8 +258,7 @@ class PartiesTest {
                 default -> {
                     var verb =
                             scheduler.pick(List.of(Action.Verb.CONFIRM, Action.Verb.FALSE_ALARM, Action.Verb.REOPEN));
-                    yield new Event.Acted(
-                            new Action(Action.Target.CASE, Name.of(scheduler.pick(cases)), verb, "ana", 1, "", 0, 0));
+                    yield onCase(scheduler.pick(cases), verb);
                 }
             };
         }

@@ -190,9 +190,11 @@ final class WarningSearch {
 
         private Warnings warningsOf(Scope scope) {
             var own = scope.cases.stream().filter(cases::containsKey).toList();
-            var standing = payeesOf(scope)
+            var against = payeesOf(scope)
                     .flatMap(payee -> Stream.ofNullable(reports.get(payee)))
                     .flatMap(page -> page.reports().stream())
+                    .toList();
+            var standing = against.stream()
                     .filter(filed -> casesOf(filed.report())
                             .allMatch(inCase -> history(inCase).falseAlarmAt() < filed.judgedFrom()))
                     .toList();
@@ -206,6 +208,10 @@ final class WarningSearch {
                     .distinct()
                     .toList();
             var things = new ArrayList<Thing>(subjects);
+            against.stream()
+                    .flatMap(filed -> casesOf(filed.report()))
+                    .distinct()
+                    .forEach(things::add);
             own.stream()
                     .filter(_ -> asked.format() >= 7)
                     .forEach(id -> things.addAll(List.of(onCase(id), index(id).remarks())));
