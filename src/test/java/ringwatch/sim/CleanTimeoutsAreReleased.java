@@ -43,13 +43,29 @@ final class CleanTimeoutsAreReleased implements Checker {
         if (timeouts.isEmpty() || !rules.releasesCleanTimeouts() || witness.cutoff.since() > 0) {
             return () -> true;
         }
+        var spokenOf = witness.saved.stream().flatMap(saved -> subjectOf(saved.event())).collect(Collectors.toSet());
+        var disputed = new HashSet<Name>();
         var touched = Stream.concat(
-                        witness.saved.stream().flatMap(saved -> subjectOf(saved.event())),
+                        spokenOf.stream(),
                         witness.alerts.stream()
                                 .filter(alert -> !alert.evidence().weak())
                                 .flatMap(alert -> alert.cited().stream()))
                 .collect(Collectors.toSet());
+        // A report speaks against its payee, and a weak alert ties its transfer to the other legs and their accounts.
+        for (var saved : witness.saved) {
+            if (saved.event() instanceof Event.Acted(var action) && action.report() != null) {
+                var payee = action.report().payee();
+                timeouts.stream()
+                        .filter(row -> witness.at(row.position(), row.id()).orElseThrow().transfer().payee().equals(payee))
+                        .forEach(row -> disputed.add(row.id()));
+            }
+        }
+        witness.alerts.stream()
+                .filter(alert -> Stream.concat(alert.cited().stream(), alert.evidence().accounts().stream())
+                        .anyMatch(spokenOf::contains))
+                .forEach(alert -> disputed.add(alert.transfer()));
         var due = timeouts.stream()
+                .filter(row -> !disputed.contains(row.id()))
                 .filter(row -> row.position() > restoredThrough)
                 .map(row -> witness.at(row.position(), row.id()).orElseThrow().transfer())
                 .filter(it -> Stream.of(it.id(), it.payer(), it.payee()).noneMatch(touched::contains)

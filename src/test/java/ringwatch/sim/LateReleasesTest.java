@@ -127,7 +127,8 @@ class LateReleasesTest {
         cluster.faults.freeze(away);
         cluster.runFor(ofSeconds(8));
 
-        staff.save(null, mule("SUSPECT", true));
+        // The frozen node would never answer.
+        staff.saveAt(cluster.hosts.getFirst(), mule("SUSPECT", true));
         cluster.runFor(ofSeconds(10));
 
         assertThat(objected).allMatch(each -> deedsOn(each).equals(List.of("release by late_check")));

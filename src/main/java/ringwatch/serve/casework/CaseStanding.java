@@ -65,7 +65,7 @@ public record CaseStanding(
         return LongStream.concat(state.remarks(), around.positions());
     }
 
-    /** On a verdict, or on resolving all its transfers. The report that began a case is no warning against judging it. */
+    /** On a verdict, or on resolving all its transfers. The report that began a case is no warning against judging it. Any is news to a reopening, which may undo a confirmation. */
     public Stream<Bearing> bearings(Action.Verb verb) {
         long firstReport = around.actions().stream()
                 .filter(entry -> entry.action().verb() == Action.Verb.REPORT && CaseWarnings.isOfReports(state))
@@ -74,7 +74,7 @@ public record CaseStanding(
                 .orElse(0);
         return Stream.of(
                         state.bearings(),
-                        around.bearings().map(each -> each.position() == firstReport ? each.as(Warning.NONE) : each),
+                        around.bearings().map(each -> each.position() == firstReport || (verb == Action.Verb.REOPEN && each.warning() == Warning.REPORT) ? each.as(Warning.NONE) : each),
                         around.cases().stream()
                                 .flatMap(own -> own.resolutions().stream())
                                 .flatMap(deed -> deed.asResolutionBefore(verb)))
@@ -92,7 +92,7 @@ public record CaseStanding(
     public Precondition precondition(Action.Verb verb) {
         var id = Name.of(state.id());
         var own = Precondition.at(read.position(), new Thing.CaseWork(id), new Thing.Actions(Action.Target.CASE, id));
-        return verb.loosens()
+        return verb.loosens() || verb == Action.Verb.REOPEN
                 ? Precondition.allOf(List.of(own, new Precondition(read.position(), around.reads())))
                 : own;
     }
