@@ -43,7 +43,9 @@ final class CleanTimeoutsAreReleased implements Checker {
         if (timeouts.isEmpty() || !rules.releasesCleanTimeouts() || witness.cutoff.since() > 0) {
             return () -> true;
         }
-        var spokenOf = witness.saved.stream().flatMap(saved -> subjectOf(saved.event())).collect(Collectors.toSet());
+        var spokenOf = witness.saved.stream()
+                .flatMap(saved -> subjectOf(saved.event()))
+                .collect(Collectors.toSet());
         var disputed = new HashSet<Name>();
         var touched = Stream.concat(
                         spokenOf.stream(),
@@ -56,7 +58,11 @@ final class CleanTimeoutsAreReleased implements Checker {
             if (saved.event() instanceof Event.Acted(var action) && action.report() != null) {
                 var payee = action.report().payee();
                 timeouts.stream()
-                        .filter(row -> witness.at(row.position(), row.id()).orElseThrow().transfer().payee().equals(payee))
+                        .filter(row -> witness.at(row.position(), row.id())
+                                .orElseThrow()
+                                .transfer()
+                                .payee()
+                                .equals(payee))
                         .forEach(row -> disputed.add(row.id()));
             }
         }

@@ -128,7 +128,10 @@ class LateReleasesTest {
         cluster.runFor(ofSeconds(8));
 
         // The frozen node would never answer.
-        staff.saveAt(cluster.hosts.getFirst(), mule("SUSPECT", true));
+        var live = cluster.hosts.getFirst();
+        var cleared = List.<Event>of(mule("SUSPECT", true));
+        live.observer.accept(new Seen.Sent(cleared, null));
+        live.call(node -> node.intake().save(live.amendment(cleared)), _ -> {});
         cluster.runFor(ofSeconds(10));
 
         assertThat(objected).allMatch(each -> deedsOn(each).equals(List.of("release by late_check")));

@@ -61,12 +61,6 @@ final class Staff {
         return await(then -> saveSoon(by, List.of(events), then));
     }
 
-    /** One try through a chosen node, with the token of the cluster's folder. */
-    void saveAt(Host host, Event event) {
-        host.observer.accept(new Seen.Sent(List.of(event), null));
-        host.call(node -> node.intake().save(host.amendment(List.of(event))), _ -> {});
-    }
-
     void saveSoon(@Nullable Grant by, List<Event> events, Consumer<Receipt> then) {
         keepTrying(
                 (host, node) -> {

@@ -63,13 +63,28 @@ public final class Approvals {
      * A request, and unless it waits, who answered it or resolved its transfer, and at which position.
      *
      * @param folderTokenId which token of the cluster's folder it rests on, while it waits and once that is known
+     * @param isOnRecord it ended in a format that saves every no on its subject
      */
     public record Entry(
             ApprovalRequest request,
             Status status,
             String endedBy,
             long endedAt,
-            @Since(5) String folderTokenId) {
+            @Since(5) String folderTokenId,
+            @Since(7) boolean isOnRecord) {
+        public Entry(ApprovalRequest request, Status status, String endedBy, long endedAt, String folderTokenId) {
+            this(request, status, endedBy, endedAt, folderTokenId, false);
+        }
+
+        /** A no to lifting an account's protection, which no shard knows of. */
+        boolean isOnlyRecordOfANo() {
+            return !isOnRecord
+                    && (status == Status.DECLINED || status == Status.WITHDRAWN)
+                    && request.subject()
+                            .filter(on -> on.target() == Action.Target.ACCOUNT)
+                            .isPresent();
+        }
+
         public Entry(ApprovalRequest request, Status status, String endedBy, long endedAt) {
             this(request, status, endedBy, endedAt, "");
         }
@@ -87,7 +102,9 @@ public final class Approvals {
                             request.id(), request.position(), request.alertsThrough(), signature, request.change()),
                     status,
                     endedBy,
-                    endedAt);
+                    endedAt,
+                    "",
+                    isOnRecord);
         }
     }
 
@@ -97,6 +114,10 @@ public final class Approvals {
     private RequestList waiting = RequestList.EMPTY;
 
     private RequestList ended = RequestList.EMPTY;
+    /** Those that {@linkplain Entry#isOnlyRecordOfANo must not be forgotten}. No further one comes from format 7 on. */
+    private RequestList refused = RequestList.EMPTY;
+
+    private boolean recordsRefusals;
     private long endings;
     private boolean boundsBytes;
 
@@ -114,6 +135,13 @@ public final class Approvals {
 
     void onFormat(int format) {
         boundsBytes = LogRule.BOUNDS_REQUESTS_IN_BYTES.holdsIn(format);
+        recordsRefusals = LogRule.REMARKS_ARE_WRITTEN.holdsIn(format);
+        for (var item : List.copyOf(ended.items(new Key.All()))) {
+            if (recordsRefusals && item.entry().isOnlyRecordOfANo()) {
+                refused = refused.with(item.rank(), item.entry());
+                ended = ended.without(item.entry().request().id());
+            }
+        }
         forgetEnded();
     }
 
@@ -129,19 +157,20 @@ public final class Approvals {
 
     /** Gives those on a subject that wait now, and then those that have lately ended. Any thread may ask it. */
     public Function<Thing.Actions, List<Entry>> bySubject() {
-        var lists = List.of(waiting, ended);
+        var lists = List.of(waiting, refused, ended);
         return subject -> lists.stream()
                 .flatMap(list -> list.under(new Key.Subject(subject)))
                 .toList();
     }
 
     public Optional<Entry> find(String id) {
-        return waiting.find(id).or(() -> ended.find(id));
+        return waiting.find(id).or(() -> ended.find(id)).or(() -> refused.find(id));
     }
 
     /** Those that wait, and then those that have lately ended. */
     public List<Entry> state() {
-        return Stream.concat(waiting.under(new Key.All()), ended.under(new Key.All()))
+        return Stream.of(waiting, refused, ended)
+                .flatMap(list -> list.under(new Key.All()))
                 .toList();
     }
 
@@ -386,7 +415,7 @@ public final class Approvals {
     /** An approved release has ended its own request already, as any release does. */
     private void end(ApprovalRequest request, Status status, String by, long position) {
         waiting = waiting.without(request.id());
-        ended = ended.with(++endings, new Entry(request, status, by, position));
+        ended = ended.with(++endings, new Entry(request, status, by, position, "", recordsRefusals));
         forgetEnded();
     }
 

@@ -74,7 +74,11 @@ public record CaseStanding(
                 .orElse(0);
         return Stream.of(
                         state.bearings(),
-                        around.bearings().map(each -> each.position() == firstReport || (verb == Action.Verb.REOPEN && each.warning() == Warning.REPORT) ? each.as(Warning.NONE) : each),
+                        around.bearings()
+                                .map(each -> each.position() == firstReport
+                                                || (verb == Action.Verb.REOPEN && each.warning() == Warning.REPORT)
+                                        ? each.as(Warning.NONE)
+                                        : each),
                         around.cases().stream()
                                 .flatMap(own -> own.resolutions().stream())
                                 .flatMap(deed -> deed.asResolutionBefore(verb)))

@@ -120,7 +120,9 @@ public record Standing(
         }
         flags.forEach(each -> reads.add(new Thing.Flags(each.account)));
         // A large case's remarks change with any report in the cluster, and no flood of those may hold up a rejection.
-        around.reads().stream().filter(each -> verb.loosens() || !(each instanceof Thing.Remarks)).forEach(reads::add);
+        around.reads().stream()
+                .filter(each -> verb.loosens() || !(each instanceof Thing.Remarks))
+                .forEach(reads::add);
         if (verb == Action.Verb.RELEASE) {
             reads.add(new Thing.AnyConfirmation());
         }

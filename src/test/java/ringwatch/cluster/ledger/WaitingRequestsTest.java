@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
@@ -111,6 +112,29 @@ class WaitingRequestsTest {
             least = Math.min(least, threads.getCurrentThreadCpuTime() - before);
         }
         return least;
+    }
+
+    @Test
+    void aNoToAFlagIsOnRecordOrStaysInTheLedger() {
+        begin(6);
+        var exemption = new Event.Flagged(Name.of("SHOP"), Flag.EXEMPT_ACCOUNT, false);
+        save(0, List.of(exemption));
+        var old = waiting().getFirst();
+        decline(old);
+
+        format++;
+        for (int i = 0; i <= 1000; i++) {
+            save(0, List.of(exemption));
+            decline(waiting().getFirst());
+        }
+
+        assertThat(old.answeredBy("ben", false, 1, format).getFirst())
+                .isInstanceOfSatisfying(
+                        Event.Acted.class, no -> assertThat(no.action().verb()).isEqualTo(Action.Verb.DECLINE));
+        assertThat(new Ledger(ledger.state()).approvals().state())
+                .hasSize(1001)
+                .isEqualTo(ledger.approvals().state())
+                .anyMatch(entry -> entry.request().equals(old));
     }
 
     private void begin(int first) {
