@@ -26,9 +26,6 @@ public record Dialect(
         int unnamedColumns,
         Conventions conventions,
         boolean isClosed) {
-    /** Release 0.3.0 needs this field, should a cluster go back to it. */
-    private static final String CURRENCY_PLACES = "currencyPlaces";
-
     /**
      * For the cells that can be read two ways. Where one is empty, such cells are refused.
      *
@@ -47,7 +44,7 @@ public record Dialect(
 
     static Dialect fromJson(String json) {
         var tree = (ObjectNode) JsonMapper.shared().readTree(json);
-        tree.remove(CURRENCY_PLACES);
+        tree.remove("currencyPlaces");
         if (!tree.has("isClosed")) {
             tree.put("isClosed", false)
                     .put("unnamedColumns", 0)
@@ -59,9 +56,7 @@ public record Dialect(
     }
 
     String toJson() {
-        ObjectNode tree = JsonMapper.shared().valueToTree(this);
-        tree.putArray(CURRENCY_PLACES);
-        return tree.toString();
+        return JsonMapper.shared().valueToTree(this).toString();
     }
 
     Dialect with(int surplus, Conventions settled) {

@@ -191,15 +191,6 @@ class StoredDialectTest extends ImportStory {
         assertThat(savedIds()).containsExactly("H2");
     }
 
-    @Test
-    void aDialectKeepsTheFieldsThatRelease030Needs() throws IOException {
-        Files.writeString(dir.resolve("history.csv"), DUMP);
-
-        load();
-
-        assertThat(dialects.values()).singleElement().asString().contains("currencyPlaces");
-    }
-
     private static Event history(String id) {
         var cells = Map.of("id", id, "payer", "A", "payee", "B", "amount", "5", "time", "2026-01-01T10:00:00Z");
         return TransferReaderTest.PARSER.history(cells::get);
