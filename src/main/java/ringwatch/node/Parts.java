@@ -354,7 +354,14 @@ final class Parts {
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse, ExpiryPause.of(config)));
         queries = new Queries(keys, inquiries, lookup, accounts, new RowHistory(keys, kept));
         backtester = new Backtester(
-                keys, stores.edges(), kept, storage.copies, inquiries, shards.background(), machine.heap());
+                keys,
+                stores.edges(),
+                kept,
+                storage.copies,
+                inquiries,
+                shards.background(),
+                machine.heap(),
+                mesh::format);
         backtester.serve(questions);
         traffic = new Traffic(metrics, front, stages);
         gauges = new Gauges(metrics, id, ledger, presence, storage.room::outlook);

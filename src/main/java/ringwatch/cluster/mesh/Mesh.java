@@ -77,6 +77,11 @@ public final class Mesh {
         format = formatInForce;
     }
 
+    /** For what travels as bytes inside a message. */
+    public int format() {
+        return format;
+    }
+
     /** Call it once all listeners are set. */
     public void open() {
         transport.listen(new Transport.Receiver() {

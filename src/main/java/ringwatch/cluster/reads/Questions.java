@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport;
@@ -108,14 +109,23 @@ public final class Questions implements Answers {
     }
 
     Codec<Asks> asksCodec() {
+        return asksCodec(Formats.NEWEST);
+    }
+
+    private Codec<Asks> asksCodec(int format) {
         return new Codec<>() {
+            @Override
+            public Codec<Asks> upTo(int limit) {
+                return limit == format ? this : asksCodec(limit);
+            }
+
             @Override
             public void write(Output out, Asks asks) {
                 writeLabel(out, asks.label);
                 out.writeBoolean(asks.isReminder);
                 out.writeVarLong(asks.index, true);
                 LONGS.write(out, asks.needs);
-                writeSlots(out, asks.questions, Kind::question);
+                writeSlots(out, asks.questions, Kind::question, format);
                 out.writeInts(asks.shards, 0, asks.shards.length, true);
                 out.writeInt(asks.heldMicros);
             }
@@ -134,14 +144,23 @@ public final class Questions implements Answers {
     }
 
     Codec<Replies> repliesCodec(LongSupplier strainNanos) {
+        return repliesCodec(strainNanos, Formats.NEWEST);
+    }
+
+    private Codec<Replies> repliesCodec(LongSupplier strainNanos, int format) {
         return new Codec<>() {
+            @Override
+            public Codec<Replies> upTo(int limit) {
+                return limit == format ? this : repliesCodec(strainNanos, limit);
+            }
+
             @Override
             public void write(Output out, Replies replies) {
                 writeLabel(out, replies.label);
                 out.writeBoolean(replies.behind);
                 out.writeVarLong(replies.queueDelayNanos, true);
                 out.writeVarLong(strainNanos.getAsLong(), true);
-                writeSlots(out, replies.answers, Kind::answer);
+                writeSlots(out, replies.answers, Kind::answer, format);
                 out.writeInt(replies.heldMicros);
             }
 
@@ -172,13 +191,13 @@ public final class Questions implements Answers {
                 in.readLong(), in.readVarInt(true), LANES[in.readByte()], in.readVarLong(true), in.readBoolean());
     }
 
-    private static void writeSlots(Output out, Slots slots, Function<Kind, Codec<Object>> codec) {
+    private static void writeSlots(Output out, Slots slots, Function<Kind, Codec<Object>> codec, int format) {
         out.writeVarInt(slots.size(), true);
         for (int i = 0; i < slots.size(); i++) {
             var value = slots.values[i];
             out.writeVarInt(value == null ? NOTHING : slots.kinds[i].tag, true);
             if (value != null) {
-                codec.apply(slots.kinds[i]).write(out, value);
+                codec.apply(slots.kinds[i]).upTo(format).write(out, value);
             }
         }
     }

@@ -2,6 +2,7 @@ package ringwatch.serve.backtest;
 
 import java.util.Currency;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
@@ -29,11 +30,19 @@ public final class Backtester implements Backtests {
 
     /** The router is the background loop's. */
     public Backtester(
-            Keys keys, Edges edges, Facts facts, Copies copies, Inquiries inquiries, Router router, HeapAccount heap) {
+            Keys keys,
+            Edges edges,
+            Facts facts,
+            Copies copies,
+            Inquiries inquiries,
+            Router router,
+            HeapAccount heap,
+            IntSupplier format) {
         this.inquiries = inquiries;
         this.router = router;
         this.archive = new SavedTransfers(keys, facts);
-        this.workshop = new Workshop(router, notice -> new Workbench(keys, edges, facts, copies, router, notice, heap));
+        this.workshop =
+                new Workshop(router, notice -> new Workbench(keys, edges, facts, copies, router, notice, heap, format));
     }
 
     public void serve(Answers answers) {

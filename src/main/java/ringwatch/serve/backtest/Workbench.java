@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import ringwatch.base.loop.Nanos;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Keys;
@@ -36,8 +37,8 @@ final class Workbench {
     private static final long REPEAT_NOTICE_NANOS = Nanos.millis(20);
 
     private record Kind<Q, A>(Codec<Q> question, Codec<A> answer, Answers.Handler<Q, A> handler) {
-        byte[] answer(int shard, byte[] asked) {
-            return answer.encode(handler.answer(shard, question.decode(asked)));
+        byte[] answer(int shard, byte[] asked, int format) {
+            return answer.upTo(format).encode(handler.answer(shard, question.decode(asked)));
         }
     }
 
@@ -45,6 +46,7 @@ final class Workbench {
     private final Keys keys;
     private final Router router;
     private final Notice notice;
+    private final IntSupplier format;
     private final Job background;
     private final Map<Integer, Kind<?, ?>> kinds = new HashMap<>();
 
@@ -55,7 +57,16 @@ final class Workbench {
 
     private final HeapAccount.Holding memory;
 
-    Workbench(Keys keys, Edges edges, Facts facts, Copies copies, Router router, Notice notice, HeapAccount heap) {
+    Workbench(
+            Keys keys,
+            Edges edges,
+            Facts facts,
+            Copies copies,
+            Router router,
+            Notice notice,
+            HeapAccount heap,
+            IntSupplier format) {
+        this.format = format;
         this.own = new HeapAccount(heap.bytes() / 2);
         this.memory = new HeapAccount.Holding(heap);
         this.mules = new MuleCheck(keys, edges, facts, copies::whole, own);
@@ -125,7 +136,8 @@ final class Workbench {
     }
 
     Errand.Done answer(int shard, Errand errand) {
-        return new Errand.Done(Objects.requireNonNull(kinds.get(errand.kind())).answer(shard, errand.question()));
+        return new Errand.Done(
+                Objects.requireNonNull(kinds.get(errand.kind())).answer(shard, errand.question(), format.getAsInt()));
     }
 
     @SuppressWarnings("unchecked") // A kind is filed under its question's class.
@@ -134,7 +146,12 @@ final class Workbench {
         var kind = (Kind<Question<A>, A>) Objects.requireNonNull(kinds.get(tag));
         plain.ask(
                 shard,
-                new Errand(position, notice, tag, kind.question.encode(question), question.delayNanos()),
+                new Errand(
+                        position,
+                        notice,
+                        tag,
+                        kind.question.upTo(format.getAsInt()).encode(question),
+                        question.delayNanos()),
                 done -> then.accept(kind.answer.decode(done.answer())));
     }
 

@@ -451,7 +451,7 @@ class Pacs008ReaderTest {
         var attached =
                 "<SplmtryData><A>" + text + "</A><B><![CDATA[" + text + "]]></B><!--" + text + "--></SplmtryData>";
 
-        assertThat(read("<Env><AppHdr>" + attached + "</AppHdr>"
+        assertThat(read("<Env><AppHdr><Sgntr>" + attached + "</Sgntr></AppHdr>"
                         + MESSAGE.replace("</CdtTrfTxInf>", attached + "</CdtTrfTxInf>") + "</Env>"))
                 .isEqualTo(read(MESSAGE));
         assertThat(read(MESSAGE.replace("4711", " ".repeat(9000) + "4&#55;<!-- -->1<![CDATA[1]]>" + " ".repeat(9000))))
