@@ -116,4 +116,20 @@ class NearlyFullTest {
 
         cluster.runUntil("edges are forgotten", () -> cluster.witness.cutoff.edges() > 0);
     }
+
+    @Test
+    void nodesThatWereAddedAndHaveNotStartedAreNotShortOfRoom() {
+        var hub = SimulatedCluster.withSeed(1, Shape.FIVE_NODES.withLatecomers(2));
+        hub.flood(100, ofSeconds(5));
+        hub.runFor(ofSeconds(8));
+        hub.retain(DOWN_TO_TWO_SECONDS);
+        hub.hosts.subList(5, 7).forEach(hub.faults::kill);
+        new Operator(hub).addLatecomers();
+        hub.runUntil("both are members", () -> hub.witness.placement().members().size() == 7);
+
+        hub.hosts.getFirst().drive.freeBytes = LITTLE_BYTES;
+        hub.runFor(ofSeconds(10));
+
+        assertThat(hub.witness.cutoff.edges()).isZero();
+    }
 }

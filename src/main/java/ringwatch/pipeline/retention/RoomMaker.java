@@ -62,7 +62,7 @@ public final class RoomMaker {
 
     /**
      * The nodes that make the cluster nearly full, or none if it is not. One node within its margins
-     * closes nothing but itself, so it takes as many as make ingest refuse, counting those that are down.
+     * closes nothing but itself, so it takes as many as make ingest refuse, counting those that are down with shards.
      */
     static List<Integer> shortOfRoom(Ledger ledger, Presence presence) {
         var roomy = presence.statuses()
@@ -70,7 +70,8 @@ public final class RoomMaker {
                 .map(NodeStatus::id)
                 .toList();
         var others = ledger.placement().holders().stream()
-                .filter(node -> !roomy.contains(node))
+                .filter(node -> !roomy.contains(node)
+                        && !ledger.placement().shardsOf(node).isEmpty())
                 .toList();
         return others.size() >= Placement.COPIES ? others : List.of();
     }

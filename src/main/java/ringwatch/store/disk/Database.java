@@ -68,6 +68,7 @@ final class Database implements AutoCloseable {
 
     Database(Path folder, long memoryBytes) {
         this.folder = folder;
+        ManifestFraming.requirePlainRecords(folder);
         files = new FolderDisk(folder);
         mark = new FlushMark(files);
         settings = new RocksSettings(memoryBytes);

@@ -28,12 +28,16 @@ public final class FactSalvage implements AutoCloseable {
     public FactSalvage(Path from, Path into) {
         folder = from;
         try {
+            ManifestFraming.requirePlainRecords(from);
             // A file that cannot be opened then fails just the reads that need it.
             var options = settings.database(false).setParanoidChecks(false);
             damaged = RocksDB.openReadOnly(options, from.toString(), settings.families(), families);
         } catch (RocksDBException e) {
             settings.close();
             throw Database.failure(from, e);
+        } catch (RuntimeException e) {
+            settings.close();
+            throw e;
         }
         try {
             new FlushMark(new FolderDisk(from)).requireReachedBy(damaged, from);

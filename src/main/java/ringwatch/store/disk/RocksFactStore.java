@@ -62,6 +62,7 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     /** Changes no file, whereas {@link #open} deletes every table that an old or torn manifest does not name. */
     static Optional<byte[]> labelIn(Path folder) {
         RocksLibrary.load();
+        ManifestFraming.requirePlainRecords(folder);
         try (var options = new Options();
                 var db = RocksDB.openReadOnly(options, folder.toString())) {
             return Optional.ofNullable(db.get(LABEL));

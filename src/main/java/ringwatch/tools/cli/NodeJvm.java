@@ -121,8 +121,8 @@ public final class NodeJvm {
                 // Old regions are emptied a few at a time, since moving many small objects at once paused for 80 ms.
                 "-XX:G1MixedGCCountTarget=64",
                 "-XX:+UnlockExperimentalVMOptions",
-                // At full size nearly three quarters of the heap last. With this and G1's reserve of a tenth, all fits.
-                "-XX:G1MaxNewSizePercent=15",
+                // G1 keeps room for the largest young generation, and would otherwise mark the old one again and again.
+                "-XX:G1MaxNewSizePercent=25",
                 // Looking for dead code is nine tenths of the pause that ends a marking. A node has little, so it
                 // stays.
                 "-XX:-ClassUnloadingWithConcurrentMark",

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +100,20 @@ class RocksFactStoreTest {
         bytes[bytes.length / 2] ^= 1;
         Files.write(file, bytes);
 
+        assertThatThrownBy(this::countAll).isInstanceOf(Damaged.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6, 7, 8, 11, 131})
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aManifestsRecordOfAnotherTypeIsDamageAndNoHang(int type) throws IOException {
+        var file = files("MANIFEST").getFirst();
+        var bytes = Files.readAllBytes(file);
+        int second = 7 + Byte.toUnsignedInt(bytes[4]) + (Byte.toUnsignedInt(bytes[5]) << 8);
+        bytes[second + 6] = (byte) type;
+        Files.write(file, bytes);
+
+        assertThatThrownBy(() -> RocksFactStore.labelIn(file.getParent())).isInstanceOf(Damaged.class);
         assertThatThrownBy(this::countAll).isInstanceOf(Damaged.class);
     }
 
