@@ -104,14 +104,70 @@ class AccountNamesTest {
                 "<SchmeNm><Cd>BBAN</Cd></SchmeNm>",
                 "<SchmeNm><Cd>BBAN</Cd></SchmeNm><Issr>North</Issr>"
             })
-    void anAccountThatHasOnlyBeenPaidKeepsItsNameAgainstAPayer(String qualifiers) {
+    void anAccountsOwnPaymentOverrulesWhatAnotherBankSaidOfIt(String qualifiers) {
         var cluster = SimulatedCluster.withSeed(1);
         var paid = qualified("S1", qualifiers);
         assertThat(sendAs("south", cluster, paid)).containsExactly("Decided");
 
         assertThat(sendAs("north", cluster, fromNorth("4711", toAccount("N1", "B1", "North"))))
+                .containsExactly("Decided");
+
+        assertThat(sendAs("south", cluster, paid, paid.replace(">S1<", ">S2<")))
+                .containsExactly("Decided", "NameTaken");
+        assertThat(sendAs("east", cluster, toAccount("E1", "4711", "North"))).containsExactly("Decided");
+    }
+
+    @Test
+    void butNotOnceAPaymentOfItsOwnHasBorneThatOut() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var own = fromNorth("A100", transaction("N1", "5"));
+        var _ = sendAs("south", cluster, toAccount("S1", "A100", "North"));
+
+        assertThat(sendAs("north", cluster, own)).containsExactly("Decided");
+        assertThat(sendAs("north", cluster, own.replace(">N1<", ">N2<").replace(">North<", ">East<")))
                 .containsExactly("NameTaken");
-        assertThat(sendAs("south", cluster, paid.replace(">S1<", ">S2<"))).containsExactly("Decided");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0002, NameTaken", "0001, Decided"})
+    void anIssuerAndABranchAreOneOnlyUnderOneId(String branch, String second) {
+        var byIssuer = toAccount("A", "4711", "0001");
+        var byBranch = atBranch(branch, transaction("B", "5"));
+
+        assertThat(send(SimulatedCluster.withSeed(1), byIssuer, byBranch)).containsExactly("Decided", second);
+        assertThat(send(SimulatedCluster.withSeed(1), byBranch, byIssuer)).containsExactly("Decided", second);
+    }
+
+    @Test
+    void soAlsoWhenTheyRace() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var rivals = transfers(document("M", toAccount("A", "4711", "0001"), atBranch("0002", transaction("B", "5"))));
+
+        cluster.clients.submit(cluster.followers().getFirst(), List.of(rivals.getFirst()));
+        cluster.clients.submit(cluster.followers().getLast(), List.of(rivals.getLast()));
+        cluster.healAndCheck();
+
+        assertThat(rivals)
+                .filteredOn(it -> last(cluster, it) instanceof Outcome.NameTaken)
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBranchMayComeWithFewerOrMoreOfItsIdsButNoOthers(boolean fewerFirst) {
+        var fewer = transaction("A", "5").replace(BIC, BIC + sortCode("200001"));
+        var more = atBranch("0001", fewer.replace(">A<", ">B<"));
+
+        assertThat(send(
+                        SimulatedCluster.withSeed(1),
+                        fewerFirst ? fewer : more,
+                        fewerFirst ? more : fewer,
+                        atBranch("0002", fewer.replace(">A<", ">C<"))))
+                .containsExactly("Decided", "Decided", "NameTaken");
+    }
+
+    private static String atBranch(String id, String transaction) {
+        return transaction.replace("</FinInstnId>", "</FinInstnId><BrnchId><Id>" + id + "</Id></BrnchId>");
     }
 
     @ParameterizedTest

@@ -168,6 +168,22 @@ class TraceTest {
         assertThatAPaymentDatedAheadIsMissed(SimulatedCluster.inFormat(4, 1));
     }
 
+    @Test
+    @KnownBug(value = "A trace follows the imported copy of a returned payment", failsWith = "the legs of the trace")
+    void theImportedCopyOfAReturnedPaymentCarriesNothing() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        var origin = transfer("in", "V", "A", 100, 1);
+        var banks = transfer("north:T1", "A", "B", 100, 2);
+        load(cluster, List.of(origin, transfer("T1", "A", "B", 100, 2), banks));
+        returnPart(staff, banks, 60);
+
+        assertThat(trace(staff, origin, 5, WEEK_MICROS).legs())
+                .as("the legs of the trace")
+                .singleElement()
+                .matches(leg -> leg.transfer().id().equals(banks.id()));
+    }
+
     private static void assertThatAPaymentDatedAheadIsMissed(SimulatedCluster cluster) {
         load(cluster, List.of(transfer("ahead", "A", "B", 95, cluster.leader().wallMicros() + 60_000_000)));
         cluster.runFor(ofSeconds(12));

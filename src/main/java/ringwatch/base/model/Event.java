@@ -83,9 +83,30 @@ public sealed interface Event {
     /** All of a file's chunks are saved, so its own changes need no longer be told from others. */
     record ImportEnded(String fileDigest) implements Event, Upkeep {}
 
-    /** Says which of the accounts that could have a name does have it. */
+    /**
+     * Says which of the accounts that could have a name does have it.
+     *
+     * @param isAlone its transaction gave the account only one of an issuer and a branch
+     */
     @Since(4)
-    record Numbered(Numbering numbering, Verb verb) implements Event, Guarded.OfData {
+    record Numbered(
+            Numbering numbering,
+            Verb verb,
+            @Since(7) Side side,
+            @Since(7) boolean isAlone) implements Event, Guarded.OfData {
+        public Numbered(Numbering numbering, Verb verb) {
+            this(numbering, verb, Side.UNTOLD, false);
+        }
+
+        /** Whose account a claim is for. The order is part of the stored format. */
+        public enum Side {
+            UNTOLD,
+            PAYER,
+            PAYEE,
+            /** A payee at another bank than the sender, which may know little of it. */
+            STRANGER
+        }
+
         /** The order is part of the stored format. */
         public enum Verb {
             /** By a transaction. It counts only if nothing before it contradicts it. */

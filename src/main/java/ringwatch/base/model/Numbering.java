@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Who gave out an account's number, as far as its name does not say. Two accounts may have one name and differ in this.
@@ -63,8 +64,34 @@ public record Numbering(Name account, List<Qualifier> qualifiers) {
         return kinds.contains(Kind.BANK) ? Aspect.BANK : kinds.contains(Kind.BRANCH) ? Aspect.BRANCH : Aspect.ORIGIN;
     }
 
-    /** For two of one name. */
-    public boolean contradicts(Numbering other) {
-        return aspect() == other.aspect() && !equals(other);
+    /** For two of one name: whether the claim of one can get the other refused. */
+    public boolean mayContradict(Numbering other) {
+        return aspect() == other.aspect()
+                ? !equals(other)
+                : !places().isEmpty() && !other.places().isEmpty();
+    }
+
+    /** What may name its branch: the ids of a branch, or an issuer. */
+    public List<String> places() {
+        return qualifiers.stream()
+                .flatMap(it -> it.kind == Kind.BRANCH
+                        ? Stream.of(it.value.split("/", -1))
+                        : it.kind == Kind.ISSUER ? Stream.of(it.value) : Stream.empty())
+                .toList();
+    }
+
+    /** Whether it says all that the other does. Only a branch may be named by some of its ids. */
+    boolean covers(Numbering other) {
+        return equals(other)
+                || (aspect() == Aspect.BRANCH
+                        && other.aspect() == Aspect.BRANCH
+                        && places().containsAll(other.places()));
+    }
+
+    /** Those that tell which agent the name's first part means. */
+    List<Qualifier> ofAgent() {
+        return qualifiers.stream()
+                .filter(it -> it.kind != Kind.ISSUER && it.kind != Kind.SCHEME)
+                .toList();
     }
 }

@@ -60,7 +60,7 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Th
             case Event.Flagged(var _, var flag, boolean remove) ->
                 unless(protects(flag) != remove, OneName.TIGHTENS, event);
             case Event.HighRisk(var _, boolean remove) -> unless(!remove, OneName.TIGHTENS, event);
-            case Event.Numbered(var _, var verb) ->
+            case Event.Numbered(var _, var verb, var _, boolean _) ->
                 unless(verb == Event.Numbered.Verb.CLAIM, OneName.OWN_PAYMENT, event);
             case Event.RulesChanged(var values, var _) -> unless(savesTheFile(values), OneName.FOLLOWS, event);
             case Event.RetentionChanged(var next) -> unless(!next.isShorterThan(retention), OneName.TIGHTENS, event);

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import ringwatch.base.input.NumberingParser;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Match;
 import ringwatch.base.model.Name;
@@ -19,6 +20,12 @@ import ringwatch.base.model.Numbering;
 /** Knows who has the names that an {@link Inquiry} has looked up, and works out which of the free ones to claim. */
 final class Claims {
     private final Map<Name, NameHolder> holders = new HashMap<>();
+
+    private final boolean tellsSides;
+
+    Claims(int format) {
+        tellsSides = format >= 7;
+    }
 
     void onFound(Name account, NameHolder holder) {
         holders.put(account, holder);
@@ -36,12 +43,10 @@ final class Claims {
                     .filter(it -> it.account().equals(given.account()))
                     .toList());
             var holder = holderOf(given);
-            boolean isAccepted = holder.numberings().contains(given);
-            if (holder.excludes(given) || (!isAccepted && ofPayer.excludes(given))) {
+            boolean isRefused = holder.refuses(claimOf(ticket, given));
+            if (isRefused || (!holder.accepts(given) && ofPayer.excludes(given))) {
                 return Optional.of(new Outcome.NameTaken(
-                        given.account().equals(ticket.transfer.payee()),
-                        holder.excludes(given) ? holder : ofPayer,
-                        given));
+                        given.account().equals(ticket.transfer.payee()), isRefused ? holder : ofPayer, given));
             }
             earlier.add(given);
         }
@@ -76,7 +81,7 @@ final class Claims {
             var free = newClaims(ticket);
             boolean hasRival = transfer.asRead().numberings().stream()
                     .anyMatch(given -> wantedNames.getOrDefault(given.account(), Set.of()).stream()
-                            .anyMatch(given::contradicts));
+                            .anyMatch(given::mayContradict));
             var loss = hasRival
                     ? Optional.<Outcome>empty()
                     : ofStoredIds.containsKey(ticket)
@@ -119,10 +124,35 @@ final class Claims {
 
     private List<Event.Numbered> newClaims(Ticket ticket) {
         return ticket.transfer.asRead().numberings().stream()
-                .filter(given -> holderOf(given).rivalsOf(given).isEmpty())
                 .distinct()
-                .map(given -> new Event.Numbered(given, Event.Numbered.Verb.CLAIM))
+                .map(given ->
+                        tellsSides ? claimOf(ticket, given) : new Event.Numbered(given, Event.Numbered.Verb.CLAIM))
+                .filter(claim -> !holderOf(claim.numbering()).after(claim).equals(holderOf(claim.numbering())))
                 .toList();
+    }
+
+    private Event.Numbered claimOf(Ticket ticket, Numbering given) {
+        long places = ticket.transfer.asRead().numberings().stream()
+                .filter(it ->
+                        it.account().equals(given.account()) && !it.places().isEmpty())
+                .distinct()
+                .count();
+        return new Event.Numbered(given, Event.Numbered.Verb.CLAIM, sideOf(ticket, given.account()), places == 1);
+    }
+
+    private Event.Numbered.Side sideOf(Ticket ticket, Name account) {
+        var transfer = ticket.transfer;
+        if (!tellsSides) {
+            return Event.Numbered.Side.UNTOLD;
+        } else if (account.equals(transfer.payer())) {
+            return Event.Numbered.Side.PAYER;
+        }
+        boolean isOfBank = transfer.id().toString().startsWith(ticket.submission.sender.name + ":");
+        return isOfBank
+                        && !NumberingParser.bankOf(account.toString())
+                                .equals(NumberingParser.bankOf(transfer.payer().toString()))
+                ? Event.Numbered.Side.STRANGER
+                : Event.Numbered.Side.PAYEE;
     }
 
     private NameHolder holderOf(Numbering given) {

@@ -42,7 +42,7 @@ final class EarlierLines {
 
     private boolean haveOther(Numbering given, int end) {
         return firstLinesByAccount.getOrDefault(given.account(), Map.of()).entrySet().stream()
-                .anyMatch(first -> first.getValue() < end && first.getKey().contradicts(given));
+                .anyMatch(first -> first.getValue() < end && first.getKey().mayContradict(given));
     }
 
     private void readUpTo(int end) {

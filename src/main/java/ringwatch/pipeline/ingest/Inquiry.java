@@ -68,7 +68,7 @@ final class Inquiry {
         this.ledger = ledger;
         this.lookup = lookup;
         this.resends = new Resends(lookup);
-        this.claims = new Claims();
+        this.claims = new Claims(ledger.format());
         this.log = log;
         this.barrier = barrier;
         this.onAnswers = onAnswers;

@@ -8,6 +8,9 @@ import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Question;
 import ringwatch.store.Facts;
 import ringwatch.store.Numberings;
+import ringwatch.store.reference.AccountState;
+import ringwatch.store.reference.ReferenceData;
+import ringwatch.store.reference.Span;
 
 /** What an account's shard is asked in order to tell which account or payment a request means. */
 public final class AccountQuestions {
@@ -17,6 +20,17 @@ public final class AccountQuestions {
     private AccountQuestions() {}
 
     public static void serve(Keys keys, Facts facts, Answers answers) {
-        answers.serve(NumberingOf.class, NameHolder.class, (_, q) -> Numberings.of(keys, facts, q.account, q.position));
+        var reference = new ReferenceData(keys, facts);
+        answers.serve(NumberingOf.class, NameHolder.class, (_, q) -> {
+            var holder = Numberings.of(keys, facts, q.account, q.position);
+            // A flag was set for the account that was known by then, and must not pass to another.
+            return holder.hearsay().isEmpty() || !isFlagged(reference.account(q.account, Span.at(q.position)))
+                    ? holder
+                    : new NameHolder(holder.numberings());
+        });
+    }
+
+    private static boolean isFlagged(AccountState account) {
+        return account.mule().set() || account.exempt().set() || account.trusted();
     }
 }

@@ -91,15 +91,17 @@ final class OutcomeViews {
     }
 
     private static Problem refusal(Outcome.NameTaken taken) {
+        var rivals = taken.holder().rivalsOf(taken.given());
         return new Problem(
                 400,
                 "%s: %s names an account with %s, and this one has %s. Give it a number of its own%s. If the two are one account, leave these elements out, or an admin can say so at /v1/numberings"
                         .formatted(
                                 side(taken.isPayee()),
                                 taken.given().account(),
-                                taken.holder().rivalsOf(taken.given()).stream()
-                                        .map(OutcomeViews::qualifiers)
-                                        .collect(Collectors.joining(" or with ")),
+                                (rivals.isEmpty() ? taken.holder().numberings() : rivals)
+                                        .stream()
+                                                .map(OutcomeViews::qualifiers)
+                                                .collect(Collectors.joining(" or with ")),
                                 qualifiers(taken.given()),
                                 taken.given().aspect() == Numbering.Aspect.BRANCH
                                         ? ", or name its agent by the branch's id alone"

@@ -24,7 +24,7 @@ class ClaimsTest {
         var message = transfers(document("M", transaction("T", "5"), toAccount("T", "A1", "North")));
         var submission = new Submission(new Sender("hub"), message, 0);
         submission.letInNext(0);
-        var claims = new Claims();
+        var claims = new Claims(7);
         claims.onFound(message.getLast().payee(), new NameHolder(List.of()));
 
         assertThat(claims.nextRound(
