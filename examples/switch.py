@@ -43,7 +43,7 @@ class Ringwatch:
         sys.exit(f"No answer from {self.url}")
 
     def check(self, bank: str, pacs008: bytes) -> list[Json]:
-        """A line for each payment. A timeout's has its resolution if one comes in time, and a resend's its present state."""
+        """A line for each payment. A timeout's may have its resolution, and a resend's has its present state."""
         headers = as_bank(bank) | {"Content-Type": "application/xml", "Prefer": f"wait={WAIT_SECONDS}"}
         for _ in range(ATTEMPTS):
             lines = [json.loads(line) for line in self.call("/v1/transfers", headers, pacs008).splitlines()]
@@ -53,7 +53,7 @@ class Ringwatch:
         sys.exit(f"{bank}'s message was not decided")
 
     def status(self, bank: str, id: str, query: str = "") -> bytes:
-        """What has become of a payment. For one that waits, the answer comes as soon as that ends, or after a second."""
+        """What has become of a payment. For one that waits, the answer comes when that ends, or after a second."""
         path = f"/v1/transfers/{urllib.parse.quote(id, safe='')}{query}"
         return self.call(path, as_bank(bank) | {"Prefer": "wait=1"})
 
