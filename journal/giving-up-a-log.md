@@ -51,3 +51,5 @@ It is about 10 bytes for each untrimmed term, written once a term by the keeper'
 
 - A log that 0.3.0 wrote has no such file until its first start here. Neighbouring gaps from before that still cost the logs, which stay in `log/damaged`.
 - A member whose lost segment all others have trimmed still gives up its whole log, and so does one with damage that no fetch mends, such as overlapping segments. Three such at once end the service.
+- Since then, a member [gives up only once a majority runs without it](bugs/storage/failing-reads-cost-all-logs.md). So those cases keep their files, and wait.
+- For neighbouring gaps in such an old log we looked again, and found no proof in the files that tells a sound member from [a fallen leader that lost its trim point](bugs/storage/neighbouring-gaps-cost-all-logs.md).

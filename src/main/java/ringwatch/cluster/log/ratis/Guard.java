@@ -105,15 +105,15 @@ final class Guard {
         if (!context.witness().isTold()) {
             return false;
         }
-        var awaited = survey(GuardReport.ofSpare(context), List.of(), GuardRule.NO_FENCE)
-                .mayYetMend(seating, lacking);
+        var survey = survey(GuardReport.ofSpare(context), List.of(), GuardRule.NO_FENCE);
+        var awaited = survey.mayYetMend(seating, lacking);
         if (!awaited.isEmpty()) {
             waitFor(
                     awaited,
                     new GuardRule.Unheard(awaited),
                     "The log waits to hear from nodes {}, since they may have the entries that this one has lost. Start them, or declare them lost");
         }
-        return awaited.isEmpty();
+        return survey.goesOnWithout(seating, lacking);
     }
 
     /** Surveys the members while the gate is shut, and while there is no leader: the floor or the seats may be stale. */

@@ -131,16 +131,18 @@ record GuardRule(GuardReport own, Map<Integer, GuardReport> others, Set<Integer>
         return isProven ? starting.stream().map(GuardReport::node).toList() : List.of();
     }
 
-    /**
-     * Whom a member must hear before it gives up a log that the nodes in {@code lacking} cannot mend. With a majority of those counting,
-     * the log goes on without it. Otherwise its guard would wait for the same nodes anyway.
-     */
-    List<Integer> mayYetMend(Seating seating, Set<Integer> lacking) {
+    /** Whether a majority counts, of the nodes in {@code lacking}, which cannot mend this member's log. */
+    boolean goesOnWithout(Seating seating, Set<Integer> lacking) {
         Predicate<Integer> vouches = node -> lacking.contains(node)
                 && others.containsKey(node)
                 && others.get(node).counts();
-        if (seating.electorates().stream()
-                .allMatch(seats -> nodes(seats, vouches).size() >= Seating.majorityOf(seats))) {
+        return seating.electorates().stream()
+                .allMatch(seats -> nodes(seats, vouches).size() >= Seating.majorityOf(seats));
+    }
+
+    /** For whom such a member waits until then. */
+    List<Integer> mayYetMend(Seating seating, Set<Integer> lacking) {
+        if (goesOnWithout(seating, lacking)) {
             return List.of();
         }
         boolean areSeatsKnown = reports()

@@ -1,7 +1,10 @@
 package ringwatch.cluster.log.ratis;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.function.Predicate;
@@ -10,9 +13,13 @@ import ringwatch.base.files.Unreadable;
 
 /**
  * Makes a member's files fit for Ratis to open. A rotten or missing segment is fetched from the others, since the rest of this log may hold the
- * last copy of some entries. The log is set aside only once the {@link Guard} knows of nobody who could still mend it. Owned by the keeper's thread.
+ * last copy of some entries. A log that cannot be mended is set aside only once the others run without it. Until then it is looked at again
+ * and again, since one passing cause, such as failing reads, may strike all members at once. Owned by the keeper's thread.
  */
 final class LogRepair {
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+    private final Stopwatch sinceLook = new Stopwatch();
     private final Context context;
     private final MemberLinks peers;
     private final Guard guard;
@@ -30,37 +37,59 @@ final class LogRepair {
     /** Returns whether the files are fit. */
     boolean step() throws IOException, InterruptedException {
         var begun = fetch;
-        if (begun != null && !hasEnded(begun)) {
+        if (begun != null) {
+            begun.step(guard.everybody());
+            isStuck &= begun.isStuck() || begun.isWhole();
+            if (!begun.isStuck() && !begun.isWhole()) {
+                return false;
+            }
+        }
+        if (isStuck && !sinceLook.passed(BETWEEN_LOOKS)) {
             return false;
         }
-        fetch = null;
-        isStuck = false;
+        sinceLook.reset();
         try {
-            if (begun != null) {
+            if (begun != null && begun.isWhole()) {
                 begun.store();
             }
             Inspection.run(context.folder(), context.knownNodes());
         } catch (Inspection.Damage | Unreadable damage) {
-            if (damage instanceof Segment.Rot rot && (begun == null || !begun.segment.equals(rot.segment))) {
-                fetch = fetchOf(rot);
+            if (!givesUp(damage)) {
+                return false;
             }
-            if (fetch == null) {
-                context.logger()
-                        .error(
-                                "The log is damaged: {}. Moved it to {}, and catching up from the other members",
-                                damage.getMessage(),
-                                context.folder()
-                                        .damaged()
-                                        .takeFolder(context.folder().group()));
-            }
+            var aside = context.folder().damaged().takeFolder(context.folder().group());
+            context.logger()
+                    .error(
+                            "The log is damaged: {}. Moved it to {}, and catching up from the other members",
+                            damage.getMessage(),
+                            aside);
         }
-        return fetch == null;
+        fetch = null;
+        isStuck = false;
+        return true;
     }
 
-    private boolean hasEnded(SegmentFetch begun) throws IOException, InterruptedException {
-        begun.step(guard.everybody());
-        isStuck = begun.isStuck();
-        return begun.isWhole() || (isStuck && guard.letsGiveUp(begun.lacking()));
+    private boolean givesUp(IOException damage) throws IOException, InterruptedException {
+        if (!(damage instanceof Segment.Rot rot)) {
+            fetch = null;
+        } else if (fetch == null || !fetch.segment.equals(rot.segment)) {
+            fetch = fetchOf(rot);
+            if (fetch != null) {
+                isStuck = false;
+                return false;
+            }
+        }
+        if (!isStuck) {
+            context.logger()
+                    .warn(
+                            "The log cannot be mended: {}. It is kept until the others run without it",
+                            damage.getMessage());
+        }
+        isStuck = true;
+        return guard.letsGiveUp(
+                fetch == null || fetch.isWhole()
+                        ? guard.everybody().stream().map(Seat::node).collect(toSet())
+                        : fetch.lacking());
     }
 
     /** From any thread: whether no member in reach has what this one has lost. */

@@ -69,6 +69,7 @@ final class SegmentFetch {
             return;
         } else if (answer != null) {
             onAnswer(answer.join());
+            answer = null;
         }
         var others =
                 members.stream().filter(seat -> seat.node() != context.node()).toList();
@@ -91,11 +92,8 @@ final class SegmentFetch {
         return Set.copyOf(lacking);
     }
 
-    /** Throws unless it is whole. */
+    /** Once it is whole. */
     void store() throws IOException {
-        if (!isWhole()) {
-            throw new Inspection.Damage(segment.file(), "has lost entry " + next() + ", which no member in reach has");
-        }
         var mended = segment.sibling(segment.first(), next() - 1);
         mended.replace(entries, Folders.create(context.folder().incoming()).resolve("segment"));
         context.logger().warn("Mended {} with the other members' entries", mended.file());

@@ -443,6 +443,32 @@ class BadDisksTest extends OnMembers {
         assertThat(hasSetItsLogAside(c)).isTrue();
     }
 
+    /** As when shared storage fails every read for a while. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageThatStrikesAllAndThenPassesCostsNoLog(boolean isFetched) throws IOException {
+        var segments = closeSegments("saved");
+        members.stop(FIVE);
+        var sound = new LinkedHashMap<Path, byte[]>();
+        for (int node : FIVE) {
+            var file = isFetched ? segments.get(node) : openSegment(node);
+            sound.put(file, Files.readAllBytes(file));
+            if (isFetched) {
+                overwrite(file, 5);
+            } else {
+                Files.copy(segments.get(node), file, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+        members.start(FIVE);
+        members.await("none can be mended", () -> FIVE.stream().allMatch(members::isStuck));
+
+        for (var file : sound.entrySet()) {
+            LogFolder.replace(file.getKey(), file.getValue());
+        }
+
+        assertLogHolds(FIVE, "first", "saved", "after saved");
+    }
+
     /** Ratis keeps at most eight segments in memory. */
     @Test
     void aSegmentThatAReaderFailsOnIsMendedWhileOnlyThreeMembersRun() throws IOException {

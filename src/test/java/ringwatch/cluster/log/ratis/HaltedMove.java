@@ -52,7 +52,7 @@ final class HaltedMove implements AutoCloseable {
         settledThrough = members.replica(leader).seating().index();
         everyone().forEach(node -> allow(node, nodes(holders).contains(node) ? Entry.SAVED : Entry.EARLIER));
         members.commit("saved", nodes(holders));
-        members.photograph(leader);
+        members.await("the leader's disk is copied", this::photographsTheLeader);
 
         members.seat(to);
         members.await(
@@ -74,6 +74,16 @@ final class HaltedMove implements AutoCloseable {
             return members.leaders(from).equals(List.of(leader));
         });
         members.commit("at rest", from);
+    }
+
+    /** An election renames a segment. */
+    private boolean photographsTheLeader() {
+        try {
+            members.photograph(leader);
+            return true;
+        } catch (IOException renamed) {
+            return false;
+        }
     }
 
     List<Integer> nodes(String letters) {

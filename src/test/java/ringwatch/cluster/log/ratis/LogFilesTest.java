@@ -169,18 +169,19 @@ class LogFilesTest extends OnMembers {
     @Test
     void aLogThatWasSetAsideIsKeptUntilItsReplacementIsWhole() throws IOException {
         members.fill(FIVE);
-        members.stop(FIVE);
+        members.stop(c);
+        members.letArrive(c, _ -> false);
         var spoilt = members.segments(c).getFirst();
         Files.copy(spoilt, spoilt.resolveSibling("log_inprogress_0"));
         members.start(c);
-        members.await("c waits", () -> !members.log(c).state().waitingFor().isEmpty());
+        members.await("c follows", () -> members.log(c).state().leader() >= 0);
         members.stop(c);
         Files.write(spoilt, new byte[0]);
         members.start(c);
-        members.await("c waits", () -> !members.log(c).state().waitingFor().isEmpty());
+        members.await("c follows", () -> members.log(c).state().leader() >= 0);
 
         assertThat(setAside(c)).hasSize(2);
-        members.start(List.of(a, b, d, e));
+        members.heal();
         assertLogHolds(FIVE, "first");
         members.await("only the last is left", () -> setAside(c).count() == 1);
     }

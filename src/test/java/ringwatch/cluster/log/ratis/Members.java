@@ -250,6 +250,10 @@ final class Members implements AutoCloseable {
         return ((ReplicaKeeper) Fields.get(log(node), "keeper")).replica();
     }
 
+    boolean isStuck(int node) {
+        return ((LogRepair) Fields.get(Fields.get(log(node), "keeper"), "repair")).isStuck();
+    }
+
     void heal() {
         arrivals.clear();
         cuts.clear();
