@@ -5,7 +5,7 @@
 
   <groupId>ringwatch</groupId>
   <artifactId>ringwatch</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <name>Ringwatch</name>
   <description>A streaming fraud checker for a clearing hub</description>
 

@@ -1,6 +1,6 @@
 # Format 7: a register
 
-The next release brings one format for all that it changes. It is not pinned yet.
+Release 0.5.0 brings one format for all that it changes. It is not pinned yet.
 Until `upgrade --finish`, the cluster runs in format 6 beside nodes of 0.4.0, and each item below must be blank or unused.
 
 ## What it holds
@@ -15,12 +15,14 @@ Until `upgrade --finish`, the cluster runs in format 6 beside nodes of 0.4.0, an
 | `PaymentOutcome.keptMinor` | Returns and their charges add up | `OutcomeRules` |
 | `OutcomeHistory.ofEarlier`, and the question `AllOutcomesOf` | Over 100 outcomes of one transfer | `OutcomeRules`, which saves no more before it |
 | Only an admin answers a request to trust | Two analysts cannot trust a ring | `ApprovalRequest.barTo` |
-| A request stores no effect, and a settlement by the folder's token never waits | The effect is worked out at the approval | `Guard`, `ApprovalAnswer` |
-| A saved outcome ends the request for the same | No outcome counts twice | `Approvals.note` |
+| A request stores no effect, and ends once its outcome is saved. No outcome of the folder's token waits | The effect is worked out at the approval | `LogRule.OUTCOMES_WAIT_AS_ASKED` |
 | `Thing.Remarks`, `LogRule.REMARKS_ARE_WRITTEN`, and the question `ReportsAgainst` | A release does not pass a note or report | The rule, and `WarningSearch` |
 | `Action.Report.firstAt` | A report that is sent again keeps its verdict | `FraudReports` |
 | `Alert.ofPosition` | Reports under a reused id have their own verdicts | `FraudReports` |
 | The actions `DECLINE` and `WITHDRAW` on accounts | A no stays on the account's record | `ApprovalRequest.answeredBy` |
+| `Approvals.Entry.isOnRecord` | A decline that no shard knows of is kept for good | `Approvals` |
+| `Activity.maxAmount`, `QuietLegs.twins`, `QuietLegs.Found.doubtful`, `Screen.mayExceed` | A payment that is stored twice counts once | The mesh, which leaves them out of questions and answers |
+| `Event.Numbered.side` and `isAlone`, `NameHolder.hearsay` | An account's own bank corrects another's issuer | `Claims` |
 
 ## What left with format 5
 
@@ -28,4 +30,5 @@ This release serves in formats 6 and 7, in the way that [format 4 was left](leav
 The field names and the backup key need a command, and `upgrade --finish` still sees to both. Until then such a cluster's backups stay plain, so that its archive does not stop at the restart.
 
 The refusals and second ways of working for format 5 are gone, with three messages that only earlier releases sent. What replays old logs or reads old data stays: `LogRule`, `Policy.inFormat`, `Indexes.ofStop`, a request's objections by sentence, and resends of what format 5 stored.
+`LastReleaseIT` tells the releases apart by their versions. Until that was raised it started today's code for both, and took their answers for one release's.
 The simulator makes data of formats 4 and 5 by relabelling entries.

@@ -35,6 +35,12 @@ class LastReleaseIT {
         try (var _ = besideTheLastRelease()) {
             last.run("up", "--nodes", NODES, "--base-port", cluster.basePort(), "--wait", 180)
                     .succeeded();
+            // Late releases would change the feeds between two nodes' answers. The releases' defaults for the codes
+            // differ.
+            cluster.client()
+                    .post("/v1/rules", "{\"release_clean_timeouts\":false,\"duplicate_codes\":[\"DUP1\"]}")
+                    .join()
+                    .orThrow();
             work = new EverydayWork(cluster);
             roll = new Roll(cluster, node -> last.line("node", "--id", node));
             try (var _ = roll) {
