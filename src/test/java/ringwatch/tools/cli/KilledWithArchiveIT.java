@@ -100,8 +100,7 @@ class KilledWithArchiveIT {
             var token = Files.writeString(
                     folder.resolve("second.token"), made.required("token").asString());
             cluster.run(
-                            "approvals",
-                            "approve",
+                            "approvals approve",
                             "--token-file",
                             token,
                             asked.required("id").asString())
@@ -122,6 +121,10 @@ class KilledWithArchiveIT {
     private void assertAnswersAsThen(LocalCluster cluster) throws Exception {
         var answers = (ObjectNode) JsonMapper.shared().readTree(folder.resolve("answers.json"));
         var waiting = idsIn(answers.remove("/v1/approvals"));
+        // Release 0.4.0 showed an empty list while this rule was not set.
+        if (answers.at("/~1v1~1rules/duplicate_codes").toString().equals("[]")) {
+            answers.withObjectProperty("/v1/rules").putNull("duplicate_codes");
+        }
         answers.forEachEntry((path, then) -> StoredClusterStory.assertHasAllOf(then, get(cluster, path), path));
         // Format 4 did not say which token of the cluster's folder had asked, so the upgrade ends its request.
         assertThat(idsIn(get(cluster, "/v1/approvals"))).isEqualTo(release.equals("0.2.0") ? List.of() : waiting);
