@@ -19,7 +19,7 @@ Only the last was built. The others were ruled out by reading the code, and have
 
 ## What was built
 
-`WarningSearch` is the one function. A transfer, case or account gives it a scope: the subjects next to it, its cases, and its payee. `CaseIndex` holds the keys of all that one case has, and which of those have remarks. It grows by the alerts that it lacks,
+`WarningSearch` is the one function. A transfer, case or account gives it a scope: the subjects next to it, and its cases. An account answers with its actions and the newest reports against it. `CaseIndex` holds the keys of all that one case has, and which of those have remarks. It grows by the alerts that it lacks,
 and by the actions that the node has seen in the log since its last read. Nothing is stored, so it covers what every release wrote, works in format 6, and cannot differ between copies.
 
 | Bound | At the bound |
@@ -39,5 +39,5 @@ or no bank could release any `reported` payment. A note on another payer is news
 
 ## Costs
 
-A clean timeout takes six questions where it took five, in the same rounds. Reading a case of 3,000 alerts again, after one more alert and a note, takes fewer than ten questions.
-A node's first read of a case takes three questions for each payment.
+A clean timeout takes five questions, as before, and each of its two accounts one more scan of its shard. The first version asked apart for the payee's reports, and for nobody else's. A model of casework then showed a late check releasing the stolen money as it left a reported account. Reading a case of 3,000 alerts again, after one more alert and a note, takes fewer than ten questions.
+A node's first read of a case takes two questions for each payment to a mule.

@@ -32,6 +32,7 @@ import ringwatch.serve.query.Read;
  */
 final class FraudReports {
     private static final int CASES_AT_ONCE = 256;
+    private static final int MOST_OF_ONE_NAME = 20;
     private static final int TRACES_AT_ONCE = 8;
     private static final int MOST_UNSAVED_TRACES = 64;
 
@@ -88,7 +89,10 @@ final class FraudReports {
             repeated = RepeatedReport.of(why, hers, verdicts.toList());
         }
         var copy = repeated.toSave().orElse(null);
-        if (copy != null && copy.firstAt() > 0 && service.format() < 7) {
+        if (copy != null && hers.size() >= MOST_OF_ONE_NAME) {
+            return Optional.of(new Fate.Refused(
+                    "you have reported this transfer " + hers.size() + " times already, which is the limit"));
+        } else if (copy != null && copy.firstAt() > 0 && service.format() < 7) {
             return Optional.of(new Fate.Refused(
                     "a report from before 0.4.0 keeps its verdict only if it is sent again after `upgrade --finish`"));
         } else if (copy != null && reads.add(new Precondition.Thing.Actions(Action.Target.TRANSFER, id))) {

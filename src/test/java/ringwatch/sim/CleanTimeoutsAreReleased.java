@@ -44,7 +44,9 @@ final class CleanTimeoutsAreReleased implements Checker {
             return () -> true;
         }
         var spokenOf = witness.saved.stream()
-                .flatMap(saved -> subjectOf(saved.event()))
+                .flatMap(saved -> saved.event() instanceof Event.Acted(var action) && action.report() != null
+                        ? Stream.of(action.subject(), action.report().payee())
+                        : subjectOf(saved.event()))
                 .collect(Collectors.toSet());
         var disputed = new HashSet<Name>();
         var touched = Stream.concat(
@@ -53,19 +55,7 @@ final class CleanTimeoutsAreReleased implements Checker {
                                 .filter(alert -> !alert.evidence().weak())
                                 .flatMap(alert -> alert.cited().stream()))
                 .collect(Collectors.toSet());
-        // A report speaks against its payee, and a weak alert ties its transfer to the other legs and their accounts.
-        for (var saved : witness.saved) {
-            if (saved.event() instanceof Event.Acted(var action) && action.report() != null) {
-                var payee = action.report().payee();
-                timeouts.stream()
-                        .filter(row -> witness.at(row.position(), row.id())
-                                .orElseThrow()
-                                .transfer()
-                                .payee()
-                                .equals(payee))
-                        .forEach(row -> disputed.add(row.id()));
-            }
-        }
+        // An alert, even a weak one, ties its transfer to the other legs and their accounts.
         witness.alerts.stream()
                 .filter(alert -> Stream.concat(alert.cited().stream(), alert.evidence().accounts().stream())
                         .anyMatch(spokenOf::contains))

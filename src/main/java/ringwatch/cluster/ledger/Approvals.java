@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Action;
@@ -169,9 +170,13 @@ public final class Approvals {
 
     /** Those that wait, and then those that have lately ended. */
     public List<Entry> state() {
-        return Stream.of(waiting, refused, ended)
-                .flatMap(list -> list.under(new Key.All()))
-                .toList();
+        return snapshot().get();
+    }
+
+    /** The same as of now, which any thread may list later. */
+    public Supplier<List<Entry>> snapshot() {
+        var lists = List.of(waiting, refused, ended);
+        return () -> lists.stream().flatMap(list -> list.under(new Key.All())).toList();
     }
 
     /** Why a batch may not be saved at all. Its token must be in force. */

@@ -57,9 +57,8 @@ public record AccountStanding(
             Consumer<List<AccountStanding>> done) {
         var asking = new Asking(readers.archive.keys, reads);
         var flags = new HashMap<Name, FlagState>();
-        var histories = new HashMap<Thing.Actions, History>();
         var others = new HashMap<Name, List<String>>();
-        var afterBoth = Asking.afterBoth(() -> readers.warnings.read(
+        Runnable readWarnings = () -> readers.warnings.read(
                 reads,
                 accounts.stream()
                         .map(account -> scopeOf(account, others.getOrDefault(account, List.of())))
@@ -69,25 +68,25 @@ public record AccountStanding(
                 around -> done.accept(IntStream.range(0, accounts.size())
                         .mapToObj(i -> {
                             var account = accounts.get(i);
-                            var own = requireNonNull(histories.get(on(account)));
+                            var found = around.get(i);
+                            var own = found.histories().getFirst();
                             long flagAt = requireNonNull(flags.get(account)).since();
                             return new AccountStanding(
                                     account,
                                     own,
                                     own.setterOfFlagAt(flagAt).isPresent() ? 0 : flagAt,
                                     asked.on(List.of(on(account))),
-                                    around.get(i).withTheCasesOwn(),
+                                    found.aroundFirst(),
                                     ReadMark.of(moment));
                         })
-                        .toList())));
-        asking.histories(accounts.stream().map(AccountStanding::on), histories, afterBoth);
+                        .toList()));
         asking.each(
                 accounts.stream(),
                 account -> account,
                 account -> new Archive.LastFlagOf(account, moment.lastPosition()),
                 flags,
                 () -> findOtherCases(
-                        asking, accounts.stream().filter(withOtherCases).iterator(), moment, others, afterBoth));
+                        asking, accounts.stream().filter(withOtherCases).iterator(), moment, others, readWarnings));
     }
 
     private static void findOtherCases(
@@ -159,9 +158,9 @@ public record AccountStanding(
                 .map(kind -> Alert.caseIdOf(new Evidence(kind, List.of(), List.of(account), List.of(), 0)))
                 .toList();
         return new WarningSearch.Scope(
-                List.of(WarningSearch.onCase(own.getFirst())),
+                List.of(on(account), WarningSearch.onCase(own.getFirst())),
                 Stream.concat(own.stream(), otherCases.stream()).distinct().toList(),
-                List.of(account));
+                true);
     }
 
     private static Thing.Actions on(Name account) {

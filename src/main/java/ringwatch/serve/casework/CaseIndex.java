@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,12 @@ final class CaseIndex {
     /** @param lastAlert the last that has it */
     record Member(Thing.Actions subject, long lastAlert) {}
 
-    /** @param omitted the last report and the last other remark among those that are not listed */
-    record Found(List<Member> remarked, List<Deed> omitted, List<Deed> resolutions) {}
+    /**
+     * @param omitted the last report and the last other remark among those that are not listed
+     * @param resolutions the last of each name
+     * @param resolved the transfers that were resolved last
+     */
+    record Found(List<Member> remarked, List<Deed> omitted, List<Deed> resolutions, List<Thing.Actions> resolved) {}
 
     /** The alert of the last report against the case's payee. */
     record LastReport(long number, Name transfer) {}
@@ -51,16 +56,14 @@ final class CaseIndex {
     private final Map<Boolean, Deed> omitted = new TreeMap<>();
     private final Map<String, Deed> resolutions = new TreeMap<>();
     private final List<Thing> named = new ArrayList<>();
-    private final String id;
+    private final NavigableMap<Long, Thing.Actions> resolved = new TreeMap<>();
     private long buckets;
     private long firstAlert;
     private long through;
     private long heardThrough;
-    private @Nullable Name payee;
     private @Nullable LastReport lastReport;
 
-    CaseIndex(String id, long position) {
-        this.id = id;
+    CaseIndex(long position) {
         this.heardThrough = position;
     }
 
@@ -75,9 +78,6 @@ final class CaseIndex {
         var accounts = alert.evidence().accounts();
         accounts.forEach(account -> put(keyOf(IN_EVIDENCE, account), alert.number()));
         files.forEach(file -> add(file.history()));
-        if (payee == null && id.equals(Alert.caseOfReportsAgainst(accounts.getLast()))) {
-            payee = accounts.getLast();
-        }
         if (alert.ofPayee() && alert.number() > through) {
             lastReport = new LastReport(alert.number(), alert.transfer());
         }
@@ -112,9 +112,13 @@ final class CaseIndex {
         heardThrough = Math.max(heardThrough, position);
     }
 
-    private void enter(Deed deed) {
+    void enter(Deed deed) {
         if (deed.verb().resolvesTransfer()) {
             resolutions.merge(deed.by(), deed, CaseIndex::later);
+            resolved.put(deed.position(), deed.subject());
+            if (resolved.size() > MAX_LISTED) {
+                resolved.pollFirstEntry();
+            }
             return;
         }
         // Any other remark keeps its subject ahead of the reports, which come by the thousand.
@@ -138,7 +142,8 @@ final class CaseIndex {
                         .filter(member -> member.lastAlert > forgottenAlerts)
                         .toList(),
                 List.copyOf(omitted.values()),
-                List.copyOf(resolutions.values()));
+                List.copyOf(resolutions.values()),
+                List.copyOf(resolved.values()));
     }
 
     /** While this is not written, nothing more has been said of what it has. */
@@ -157,11 +162,6 @@ final class CaseIndex {
 
     boolean names(Name account) {
         return isFull() || lastAlerts.containsKey(keyOf(IN_EVIDENCE, account));
-    }
-
-    /** The account whose reports a verdict on the case judges, all of them. */
-    Optional<Name> payee() {
-        return Optional.ofNullable(payee);
     }
 
     Optional<LastReport> lastReport() {

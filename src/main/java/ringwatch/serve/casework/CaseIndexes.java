@@ -50,6 +50,9 @@ public final class CaseIndexes {
         for (var change : changes) {
             if (change.event() instanceof Event.Acted(var action)) {
                 Deed.of(change.position(), action).ifPresent(deeds::add);
+                if (action.report() != null) {
+                    deeds.add(Deed.against(action.report(), change.position()));
+                }
             }
         }
         while (deeds.size() > MAX_DEEDS) {
@@ -64,7 +67,7 @@ public final class CaseIndexes {
             return index;
         }
         kept.remove(id);
-        return new CaseIndex(id, moment.lastPosition());
+        return new CaseIndex(moment.lastPosition());
     }
 
     /** False if it is too far behind. A query that is further behind may have added to it since it was last caught up. */

@@ -38,7 +38,7 @@ public record CaseStanding(
             int format,
             Moment moment,
             Consumer<Optional<CaseStanding>> done) {
-        var scope = new WarningSearch.Scope(List.of(), List.of(id), List.of());
+        var scope = new WarningSearch.Scope(List.of(), List.of(id), true);
         search.read(reads, List.of(scope), Requests.of(List.of(), format), moment, one -> {
             var found = one.getFirst();
             done.accept(found.cases().stream().findFirst().map(own -> {
@@ -48,6 +48,7 @@ public record CaseStanding(
                         Requests.among(requests, index::has),
                         found.cases(),
                         found.reports(),
+                        found.resolutions(),
                         Stream.concat(found.reads().stream(), index.named().stream())
                                 .toList());
                 return new CaseStanding(
@@ -67,7 +68,9 @@ public record CaseStanding(
 
     /** On a verdict, or on resolving all its transfers. The report that began a case is no warning against judging it. Any is news to a reopening, which may undo a confirmation. */
     public Stream<Bearing> bearings(Action.Verb verb) {
-        long firstReport = around.actions().stream()
+        long firstReport = around.cases().stream()
+                .flatMap(own -> own.histories().stream())
+                .flatMap(history -> history.entries().stream())
                 .filter(entry -> entry.action().verb() == Action.Verb.REPORT && CaseWarnings.isOfReports(state))
                 .mapToLong(History.Entry::position)
                 .min()

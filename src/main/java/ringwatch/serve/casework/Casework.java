@@ -262,13 +262,13 @@ public final class Casework {
     /** @param account one that its alerts may name */
     public CompletableFuture<Read<CaseStanding>> caseStanding(String id, Optional<Name> account) {
         return withWarnings(
-                ledger -> Map.entry(ledger.approvals().state(), ledger.format()),
+                ledger -> Map.entry(ledger.approvals().snapshot(), ledger.format()),
                 asked -> (moment, reads, done) -> CaseStanding.read(
                         readers.warnings,
                         reads,
                         id,
                         account,
-                        asked.getKey(),
+                        asked.getKey().get(),
                         asked.getValue(),
                         moment,
                         found -> done.accept(Read.of(found))));

@@ -18,6 +18,11 @@ record Deed(long position, Thing.Actions subject, Action.Verb verb, String by) {
                         && !(action.verb() == Action.Verb.RELEASE && deed.isOfBank()));
     }
 
+    /** A report is said of its payee too. */
+    static Deed against(Action.Report report, long position) {
+        return new Deed(position, new Thing.Actions(Action.Target.ACCOUNT, report.payee()), Action.Verb.REPORT, "");
+    }
+
     boolean isReport() {
         return verb == Action.Verb.REPORT;
     }

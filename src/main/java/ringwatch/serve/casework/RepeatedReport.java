@@ -7,8 +7,7 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Precondition.Thing;
 
 /**
- * What it means that somebody reports a transfer again. The same report keeps its verdict. A new reason makes a new report only once a
- * false alarm has ended the earlier one.
+ * What it means that somebody reports a transfer again. The same report keeps its verdict, and one with a new reason is saved.
  *
  * @param stands whether her report stands afterwards
  * @param toSave nothing if what is saved says it all
@@ -53,8 +52,9 @@ public record RepeatedReport(boolean stands, Optional<Copy> toSave) {
             }
         }
         boolean stands = !isDismissed(first, Long.MAX_VALUE, falseAlarms);
-        if (!stands && !reasons.contains(why)) {
-            return new RepeatedReport(true, Optional.of(new Copy(why, 0)));
+        if (!reasons.contains(why)) {
+            boolean goesOn = stands && first.action().report() == null;
+            return new RepeatedReport(true, Optional.of(new Copy(why, goesOn ? first.position() : 0)));
         }
         // 0.4.0 saved such a copy without its first position.
         var last = earlier.getLast().action().report();

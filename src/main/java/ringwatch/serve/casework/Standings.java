@@ -174,7 +174,7 @@ final class Standings {
                                     ids.filter(_ -> purpose.paysFindings || !file.hasStoppingFinding()))
                             .distinct()
                             .toList(),
-                    List.of(file.transfer().payee()));
+                    false);
         }
 
         private Stream<TransferFile> waiting() {

@@ -1,6 +1,7 @@
 package ringwatch.serve.casework;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,15 +37,18 @@ final class WarningSearch {
     /**
      * What something's warnings are about.
      *
-     * @param subjects those next to it
+     * @param subjects those next to it. What is said of an account includes the reports against it
      * @param cases those that it is part of
-     * @param payees the accounts whose reports concern it
+     * @param judgesCases it is about those as a whole, and not about one of their payments
      */
-    record Scope(List<Thing.Actions> subjects, List<String> cases, List<Name> payees) {}
+    record Scope(List<Thing.Actions> subjects, List<String> cases, boolean judgesCases) {}
 
     /** Nodes know it from format 7 on. Before, only the reports in a scope's cases are found. */
     @WireId(782)
-    record ReportsAgainst(Name payee, long position) implements Question.Query<Reports.Page> {}
+    record AboutAccount(Name account, long position) implements Question.Query<Said> {}
+
+    /** @param reports the newest against an account */
+    record Said(History history, List<Reports.Filed> reports) {}
 
     private final Archive archive;
     private final CaseIndexes indexes;
@@ -57,9 +61,11 @@ final class WarningSearch {
     void serve(Answers answers) {
         var reports = new Reports(archive.keys, archive.facts);
         answers.serve(
-                ReportsAgainst.class,
-                Reports.Page.class,
-                (_, ask) -> new Reports.Page(reports.newest(ask.payee, ask.position, NEWEST_REPORTS), null));
+                AboutAccount.class,
+                Said.class,
+                (_, ask) -> new Said(
+                        archive.history(Action.Target.ACCOUNT, ask.account),
+                        reports.newest(ask.account, ask.position, NEWEST_REPORTS)));
     }
 
     /** Gives one for each scope. A case that has no alert is left out. */
@@ -79,8 +85,7 @@ final class WarningSearch {
         private final Map<String, CaseState> states = new HashMap<>();
         private final Map<String, CaseIndex.Found> found = new LinkedHashMap<>();
         private final Map<String, CaseWarnings> cases = new HashMap<>();
-        private final Map<Thing.Actions, History> histories = new HashMap<>();
-        private final Map<Name, Reports.Page> reports = new LinkedHashMap<>();
+        private final Map<Thing.Actions, Said> said = new HashMap<>();
 
         Reading(Reads reads, List<Scope> scopes, Requests asked, Moment moment, Consumer<List<Warnings>> done) {
             this.reads = reads;
@@ -121,21 +126,26 @@ final class WarningSearch {
         }
 
         private void readAccounts(List<CaseFile.Page> pages, Exhibits.Kept kept) {
-            var ofAccounts = new HashMap<Thing.Actions, History>();
-            asking.histories(pages.stream().flatMap(page -> accountsIn(page, kept)), ofAccounts, () -> {
+            var ofAccounts = new HashMap<Thing.Actions, Said>();
+            ask(pages.stream().flatMap(page -> accountsIn(page, kept)), ofAccounts, () -> {
                 pages.forEach(page -> enter(page, kept, ofAccounts));
                 readAlerts();
             });
         }
 
-        private void enter(CaseFile.Page page, Exhibits.Kept kept, Map<Thing.Actions, History> ofAccounts) {
+        private void enter(CaseFile.Page page, Exhibits.Kept kept, Map<Thing.Actions, Said> ofAccounts) {
             var id = page.state().id();
             var index = index(id);
             page.alerts()
                     .forEach(alert -> index.add(alert, filesOf(alert, kept), moment.lastPosition(), asked.format()));
-            accountsIn(page, kept).forEach(account -> index.add(requireNonNull(ofAccounts.get(account))));
+            accountsIn(page, kept)
+                    .map(account -> requireNonNull(ofAccounts.get(account)))
+                    .forEach(each -> {
+                        index.add(each.history);
+                        each.reports.forEach(filed -> index.enter(Deed.against(filed.report(), filed.position())));
+                    });
             if (!indexes.catchUp(index, moment)) {
-                indexed.put(id, new CaseIndex(id, moment.lastPosition()));
+                indexed.put(id, new CaseIndex(moment.lastPosition()));
                 behind.add(id);
                 return;
             }
@@ -149,30 +159,33 @@ final class WarningSearch {
         }
 
         private void readRemarks() {
-            var afterBoth = Asking.afterBoth(this::readVerdicts);
-            asking.histories(
-                    Stream.concat(
-                            scopes.stream().flatMap(scope -> scope.subjects.stream()),
-                            found.values().stream()
-                                    .flatMap(each -> each.remarked().stream())
-                                    .map(CaseIndex.Member::subject)),
-                    histories,
-                    afterBoth);
-            asking.each(
-                    scopes.stream().filter(_ -> asked.format() >= 7).flatMap(this::payeesOf),
-                    payee -> payee,
-                    payee -> new ReportsAgainst(payee, moment.lastPosition()),
-                    reports,
-                    afterBoth);
+            var ofCases = found.values().stream()
+                    .flatMap(each -> each.remarked().stream())
+                    .map(CaseIndex.Member::subject);
+            var around = scopes.stream().flatMap(scope -> Stream.concat(scope.subjects.stream(), resolvedIn(scope)));
+            ask(Stream.concat(around, ofCases), said, this::readVerdicts);
         }
 
         private void readVerdicts() {
-            asking.histories(
-                    reports.values().stream()
-                            .flatMap(page -> page.reports().stream())
-                            .flatMap(filed -> casesOf(filed.report())),
-                    histories,
-                    this::sumUp);
+            ask(scopes.stream().flatMap(this::reportsOf).flatMap(filed -> casesOf(filed.report())), said, this::sumUp);
+        }
+
+        private void ask(Stream<Thing.Actions> subjects, Map<Thing.Actions, Said> into, Runnable then) {
+            var further = subjects.distinct()
+                    .filter(each -> !into.containsKey(each))
+                    .collect(partitioningBy(each -> each.target() == Action.Target.ACCOUNT && asked.format() >= 7));
+            var histories = new HashMap<Thing.Actions, History>();
+            var afterBoth = Asking.afterBoth(() -> {
+                histories.forEach((subject, history) -> into.put(subject, new Said(history, List.of())));
+                then.run();
+            });
+            asking.histories(requireNonNull(further.get(false)).stream(), histories, afterBoth);
+            asking.each(
+                    requireNonNull(further.get(true)).stream(),
+                    Thing.Actions::subject,
+                    each -> new AboutAccount(each.subject(), moment.lastPosition()),
+                    into,
+                    afterBoth);
         }
 
         private void sumUp() {
@@ -190,15 +203,12 @@ final class WarningSearch {
 
         private Warnings warningsOf(Scope scope) {
             var own = scope.cases.stream().filter(cases::containsKey).toList();
-            var against = payeesOf(scope)
-                    .flatMap(payee -> Stream.ofNullable(reports.get(payee)))
-                    .flatMap(page -> page.reports().stream())
-                    .toList();
+            var against = reportsOf(scope).toList();
             var standing = against.stream()
                     .filter(filed -> casesOf(filed.report())
                             .allMatch(inCase -> history(inCase).falseAlarmAt() < filed.judgedFrom()))
                     .toList();
-            // What was said in the case of a report is said of its payee.
+            // What was said in the case of a report is said of the account.
             var subjects = Stream.concat(
                             scope.subjects.stream(),
                             standing.stream()
@@ -222,12 +232,27 @@ final class WarningSearch {
                     standing.stream()
                             .map(filed -> new History.Entry(filed.position(), filed.action(), true))
                             .toList(),
+                    resolvedIn(scope)
+                            .flatMap(each -> history(each).resolution().stream())
+                            .toList(),
                     things);
         }
 
-        private Stream<Name> payeesOf(Scope scope) {
-            return Stream.concat(scope.payees.stream(), scope.cases.stream().flatMap(id -> index(id).payee().stream()))
-                    .distinct();
+        private Stream<Reports.Filed> reportsOf(Scope scope) {
+            var ofCases =
+                    judged(scope).flatMap(each -> each.remarked().stream()).map(CaseIndex.Member::subject);
+            return Stream.concat(scope.subjects.stream(), ofCases)
+                    .distinct()
+                    .flatMap(subject -> requireNonNull(said.get(subject)).reports.stream());
+        }
+
+        /** Only a case's own page lists them. */
+        private Stream<Thing.Actions> resolvedIn(Scope scope) {
+            return judged(scope).filter(_ -> scope.subjects.isEmpty()).flatMap(each -> each.resolved().stream());
+        }
+
+        private Stream<CaseIndex.Found> judged(Scope scope) {
+            return scope.cases.stream().filter(_ -> scope.judgesCases).flatMap(id -> Stream.ofNullable(found.get(id)));
         }
 
         private CaseIndex index(String id) {
@@ -235,7 +260,7 @@ final class WarningSearch {
         }
 
         private History history(Thing.Actions subject) {
-            return requireNonNull(histories.get(subject));
+            return requireNonNull(said.get(subject)).history;
         }
     }
 

@@ -15,7 +15,8 @@ import ringwatch.serve.casework.Bearing.Warning;
  *
  * @param histories of the transfers, accounts and cases next to it
  * @param cases those that it is part of, each as a whole
- * @param reports the newest that stand against its payee
+ * @param reports the newest that stand against each of its accounts
+ * @param resolutions the latest that people made in a case, which are only shown
  * @param reads while none of these is written, it has not grown
  */
 public record Warnings(
@@ -23,8 +24,9 @@ public record Warnings(
         List<Approvals.Entry> requests,
         List<CaseWarnings> cases,
         List<History.Entry> reports,
+        List<History.Entry> resolutions,
         List<Thing> reads) {
-    static final Warnings NONE = new Warnings(List.of(), List.of(), List.of(), List.of(), List.of());
+    static final Warnings NONE = new Warnings(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** Each once. A case's list of a report has its reason too. */
     public List<History.Entry> actions() {
@@ -32,16 +34,17 @@ public record Warnings(
         return Stream.concat(
                         Stream.concat(histories.stream(), cases.stream().flatMap(each -> each.histories().stream()))
                                 .flatMap(history -> history.entries().stream()),
-                        reports.stream())
+                        Stream.concat(reports.stream(), resolutions.stream()))
                 .filter(entry -> known.add(entry.position()))
                 .toList();
     }
 
-    /** With what was done to the cases themselves, which the standings of transfers and cases have apart. */
-    Warnings withTheCasesOwn() {
+    /** Without the history of its first subject, and with what was done to the cases themselves, which the standings of transfers and cases have apart. */
+    Warnings aroundFirst() {
         var all = Stream.concat(
-                histories.stream(), cases.stream().map(each -> each.state().history()));
-        return new Warnings(all.distinct().toList(), requests, cases, reports, reads);
+                histories.stream().skip(1),
+                cases.stream().map(each -> each.state().history()));
+        return new Warnings(all.distinct().toList(), List.of(), cases, reports, resolutions, reads);
     }
 
     /** False if a case has earlier remarks than those that are listed. */
@@ -52,7 +55,9 @@ public record Warnings(
     /** Of all that may be a warning in some transfer's standing. */
     LongStream positions() {
         return Stream.of(
-                        actions().stream().map(History.Entry::position),
+                        actions().stream()
+                                .filter(entry -> !entry.action().verb().resolvesTransfer())
+                                .map(History.Entry::position),
                         requests.stream().map(Approvals.Entry::endedAt),
                         cases.stream().flatMap(CaseWarnings::bearings).map(Bearing::position))
                 .flatMapToLong(some -> some.mapToLong(each -> each))
@@ -64,7 +69,7 @@ public record Warnings(
         return with(Long.MAX_VALUE, cases.stream().flatMap(CaseWarnings::bearings));
     }
 
-    /** On the transfer at a position. Its check has weighed the reports before it. */
+    /** On the transfer at a position. A report from before it did not stop it, or is what it waits for. */
     Stream<Bearing> bearingsOn(long transfer) {
         return with(transfer, cases.stream().flatMap(CaseWarnings::bearingsOnItsTransfers))
                 .filter(each -> each.warning() != Warning.REPORT || each.position() > transfer);

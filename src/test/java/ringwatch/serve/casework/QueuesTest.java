@@ -299,8 +299,8 @@ class QueuesTest {
                 .hasSize(1);
         assertThat(office.reads.questions() - before)
                 .as(
-                        "for each shard one for timeouts and one for confirmed legs, and for each end one for its flags and one for its notes, and one for the reports against the payee")
-                .isEqualTo(9);
+                        "for each shard one for timeouts and one for confirmed legs, and for each end one for its flags and one for its notes")
+                .isEqualTo(8);
     }
 
     @Test

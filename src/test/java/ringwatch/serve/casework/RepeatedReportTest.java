@@ -15,10 +15,13 @@ class RepeatedReportTest {
     private static final Transfer PAID = new Transfer(Name.of("T1"), Name.of("A"), Name.of("B"), 1, 1, false, null);
 
     @Test
-    void onlyANewReasonAfterAFalseAlarmIsANewReport() {
+    void onlyANewReasonIsANewReport() {
         var first = List.of(counted(10, "odd", 0));
 
-        assertThat(RepeatedReport.of("proof", first, List.of(5L))).isEqualTo(nothing(true));
+        assertThat(RepeatedReport.of("proof", first, List.of(5L))).isEqualTo(saves(true, "proof", 0));
+        assertThat(RepeatedReport.of("odd", first, List.of(5L))).isEqualTo(nothing(true));
+        assertThat(RepeatedReport.of("more", List.of(first.getFirst(), counted(15, "more", 0)), List.of(20L)))
+                .isEqualTo(nothing(false));
         assertThat(RepeatedReport.of("odd", first, List.of(20L))).isEqualTo(nothing(false));
         assertThat(RepeatedReport.of("proof", first, List.of(20L))).isEqualTo(saves(true, "proof", 0));
     }
@@ -36,7 +39,7 @@ class RepeatedReportTest {
         var old = new History.Entry(10, Action.reporting(PAID, 1, "north", 1, "odd"), true);
 
         assertThat(RepeatedReport.of("odd", List.of(old), List.of(20L))).isEqualTo(saves(false, "odd", 10));
-        assertThat(RepeatedReport.of("other words", List.of(old), List.of())).isEqualTo(saves(true, "odd", 10));
+        assertThat(RepeatedReport.of("other words", List.of(old), List.of())).isEqualTo(saves(true, "other words", 10));
         assertThat(RepeatedReport.of("odd", List.of(old, counted(30, "odd", 0)), List.of(20L)))
                 .as("0.4.0 has saved a copy that lost its verdict")
                 .isEqualTo(saves(false, "odd", 10));

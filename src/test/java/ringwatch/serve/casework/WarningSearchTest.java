@@ -130,6 +130,21 @@ class WarningSearchTest {
     }
 
     @Test
+    void aReportAgainstAnAccountReachesWhatItPaysOutAndTheCaseOfItsRing() {
+        var stolen = office.timeout("stolen", "VICTIM", "CROOK");
+        var leaving = office.timeout("leaving", "CROOK", "ABROAD");
+        var ring = office.ring("CROOK", office.timeout("leg"));
+        var page = page();
+
+        office.save(new Action(Target.TRANSFER, stolen, Verb.REPORT, "north", 1, "why", 0, 0)
+                .counting(
+                        new Action.Report(Name.of("CROOK"), Alert.caseOfReportsAgainst(Name.of("CROOK")), true), null));
+
+        assertThat(office.standing(leaving, office.position).isClean()).isFalse();
+        assertThat(missed(page, ring, Verb.FALSE_ALARM).orElseThrow()).contains("transfer stolen");
+    }
+
+    @Test
     void aNoteOnARingsCaseIsNewsToTrustingOneOfItsAccounts() {
         var ring = office.ring("TREASURY", office.timeout("leg"));
         var page = page();
