@@ -42,6 +42,8 @@ class Client:
     def __init__(self, wire: Wire, tag: str) -> None:
         self.tag, self._wire = tag, wire
         self.nodes = list(wire.nodes)
+        # How long its changes have lately taken.
+        self.usual_seconds = 0.0
         self._tokens: dict[str, str] = {}
 
     async def hire(self) -> None:
@@ -78,6 +80,7 @@ class Client:
                 statuses = [line["status"] for line in lines]
             undecided = path == "/v1/transfers" and call.status == 202
             if not undecided and all(200 <= status <= 500 and status != 429 for status in statuses):
+                self.usual_seconds += (call.ended - call.began - self.usual_seconds) / 20 if sent else 0
                 return Answer(max(statuses), lines, call.reply, call.told, resent)
             resent |= statuses not in ([NOT_SENT], [429])
             await asyncio.sleep(0.05)

@@ -24,6 +24,10 @@ class Failure(NamedTuple):
         return sum(step != REST for step in self.steps)
 
     @property
+    def is_a_race(self) -> bool:
+        return any("beside" in step.how for step in self.steps)
+
+    @property
     def script(self) -> Script:
         return lambda _: iter(self.steps)
 

@@ -9,8 +9,6 @@ from .client import Answer
 from .steps import Step
 from .story import Page, Story, Turn, Warned
 
-MOST_LEAD_SECONDS = 0.05
-
 
 def rival_of(step: Step) -> Step | None:
     """A note or a report."""
@@ -19,7 +17,7 @@ def rival_of(step: Step) -> Step | None:
 
 async def run(story: Story, rival: Step, tick: int, action: Awaitable[Answer]) -> tuple[Answer, Answer | None]:
     async def soon(call: Awaitable[Answer]) -> Answer:
-        await asyncio.sleep(random.uniform(0, MOST_LEAD_SECONDS))
+        await asyncio.sleep(random.uniform(0, story.client.usual_seconds))
         return await call
 
     if not (subject := story.subject(rival)):

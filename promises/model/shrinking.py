@@ -8,6 +8,7 @@ from .steps import REST
 from .telling import Script, Telling
 
 PASSES = 2
+COPIES_OF_A_RACE = 100
 
 Play = Callable[[Plan, list[Script], int], Awaitable[list[Telling]]]
 
@@ -16,11 +17,15 @@ async def tell_again(trials: list[Failure], play: Play) -> list[Failure | None]:
     """They are of one round. Gives each as it failed this time, if it did so in the same way."""
     plan = trials[0].plan
     ticks = min(TICKS, 1 + max(len(trial.steps) for trial in trials))
-    tellings = await play(plan, [trial.script for trial in trials], ticks)
-    return [
-        next((again._replace(repeated=True) for again in failures_of(plan, telling) if again.kind == trial.kind), None)
-        for trial, telling in zip(trials, tellings, strict=True)
-    ]
+    copies = [trial for trial in trials for _ in range(COPIES_OF_A_RACE // len(trials) + 1 if trial.is_a_race else 1)]
+    tellings = await play(plan, [copy.script for copy in copies], ticks)
+    found = {
+        id(copy): again._replace(repeated=True)
+        for copy, telling in zip(copies, tellings, strict=True)
+        for again in failures_of(plan, telling)
+        if again.kind == copy.kind
+    }
+    return [found.get(id(trial)) for trial in trials]
 
 
 async def shrink(failures: list[Failure], play: Play) -> list[Failure]:

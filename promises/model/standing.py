@@ -1,5 +1,6 @@
 """Which warnings and objections bear on a transfer, a case or an account. Only those that surely do are listed."""
 
+import json
 from collections.abc import Iterable
 
 from .steps import sort_of
@@ -51,7 +52,8 @@ def warnings(story: Story, subject: str, around: set[str], verb: str) -> list[Wa
         if warning.kind == "decline":
             bears = (warning.concerns[0], warning.text) == (subject, verb)
         elif warning.kind in ("take", "reopen", "open_case", "unexempt"):
-            bears = verb == "release" and not around.isdisjoint(warning.concerns)
+            watched = any(alert.watched for alert in story.view.alerts if alert.case == warning.concerns[0])
+            bears = verb == "release" and not watched and not around.isdisjoint(warning.concerns)
         else:
             bears = not around.isdisjoint(warning.concerns)
         if bears:
@@ -74,9 +76,15 @@ def unseen(story: Story, warning: Warned, page: Page, subject: str) -> str | Non
     if warning.tick > page.tick:
         return "a stale page"
     # A later alert may have tied older words to the subject.
-    if warning.kind in WORDED and page.alerts == len(story.view.alerts) and warning.text not in page.text:
+    if warning.kind in WORDED and page.alerts == len(story.view.alerts) and not _shows(story, page, warning):
         return "a page that hid it"
     return None
+
+
+def _shows(story: Story, page: Page, warning: Warned) -> bool:
+    """A report against an account may be listed by its transfer alone."""
+    listed = json.dumps({"transfer": story.id(warning.concerns[0])}, separators=(",", ":"))[1:-1]
+    return warning.text in page.text or (warning.kind == "report" and listed in page.text)
 
 
 def describe(story: Story, warning: Warned, subject: str, around: set[str]) -> str:
