@@ -21,7 +21,6 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Signature;
 import ringwatch.base.model.SignedChange;
 import ringwatch.base.model.Since;
-import ringwatch.cluster.ledger.RequestList.Key;
 
 /**
  * The changes that wait for a second name. Every batch passes here at its place in the log, under the rules in force there, so no
@@ -137,7 +136,7 @@ public final class Approvals {
     void onFormat(int format) {
         boundsBytes = LogRule.BOUNDS_REQUESTS_IN_BYTES.holdsIn(format);
         recordsRefusals = LogRule.REMARKS_ARE_WRITTEN.holdsIn(format);
-        for (var item : List.copyOf(ended.items(new Key.All()))) {
+        for (var item : List.copyOf(ended.items(new RequestList.Key.All()))) {
             if (recordsRefusals && item.entry().isOnlyRecordOfANo()) {
                 refused = refused.with(item.rank(), item.entry());
                 ended = ended.without(item.entry().request().id());
@@ -153,14 +152,14 @@ public final class Approvals {
 
     /** The releases and outcomes that wait for the transfer at a position, oldest first. */
     public Stream<ApprovalRequest> waitingOn(long transferPosition) {
-        return waiting(new Key.Transfer(transferPosition));
+        return waiting(new RequestList.Key.Transfer(transferPosition));
     }
 
     /** Gives those on a subject that wait now, and then those that have lately ended. Any thread may ask it. */
     public Function<Thing.Actions, List<Entry>> bySubject() {
         var lists = List.of(waiting, refused, ended);
         return subject -> lists.stream()
-                .flatMap(list -> list.under(new Key.Subject(subject)))
+                .flatMap(list -> list.under(new RequestList.Key.Subject(subject)))
                 .toList();
     }
 
@@ -176,7 +175,9 @@ public final class Approvals {
     /** The same as of now, which any thread may list later. */
     public Supplier<List<Entry>> snapshot() {
         var lists = List.of(waiting, refused, ended);
-        return () -> lists.stream().flatMap(list -> list.under(new Key.All())).toList();
+        return () -> lists.stream()
+                .flatMap(list -> list.under(new RequestList.Key.All()))
+                .toList();
     }
 
     /** Why a batch may not be saved at all. Its token must be in force. */
@@ -209,7 +210,7 @@ public final class Approvals {
     }
 
     private Optional<String> wantOfRoom(Signature asker, List<ApprovalRequest> further) {
-        var hers = waiting.items(new Key.Person(asker.person()));
+        var hers = waiting.items(new RequestList.Key.Person(asker.person()));
         if (hers.size() + further.size() > MAX_WAITING) {
             return Optional.of("at most " + MAX_WAITING + " changes of one name can wait for a second approval");
         } else if (!boundsBytes || further.isEmpty()) {
@@ -297,12 +298,12 @@ public final class Approvals {
                 endAll(
                         Stream.concat(
                                 releasesOf(outcome.transferPosition()),
-                                requestsFor(outcome).filter(_ -> format >= 7)),
+                                requestsFor(outcome).filter(_ -> LogRule.OUTCOMES_WAIT_AS_ASKED.holdsIn(format))),
                         Status.OVERTAKEN,
                         outcome.by(),
                         position);
             case Event.TokenRevoked(var hash) ->
-                endAll(waiting(new Key.AskedWith(Grant.idOf(hash))), Status.REVOKED, "", position);
+                endAll(waiting(new RequestList.Key.AskedWith(Grant.idOf(hash))), Status.REVOKED, "", position);
             case Event.Operated(Operation.Rotation rotation) -> onFolderToken(rotation.tokenId(), position);
             case Event.Payment _,
                     Event.Reference _,
@@ -334,10 +335,12 @@ public final class Approvals {
     }
 
     private Optional<ApprovalRequest> firstCopyOf(ApprovalRequest request) {
-        return waiting(Key.Wish.of(request)).filter(request::repeats).findFirst();
+        return waiting(RequestList.Key.Wish.of(request))
+                .filter(request::repeats)
+                .findFirst();
     }
 
-    private Stream<ApprovalRequest> waiting(Key key) {
+    private Stream<ApprovalRequest> waiting(RequestList.Key key) {
         return waiting.under(key).map(Entry::request);
     }
 
@@ -350,7 +353,7 @@ public final class Approvals {
         var provider = grants.signIns.setting().filter(now -> now.provider().enabled());
         long lastOrphan = provider.map(SignIns.Setting::position).orElse(Long.MAX_VALUE);
         endAll(
-                waiting(new Key.BySession()).takeWhile(request -> request.position() <= lastOrphan),
+                waiting(new RequestList.Key.BySession()).takeWhile(request -> request.position() <= lastOrphan),
                 Status.REVOKED,
                 "",
                 position);
@@ -367,16 +370,17 @@ public final class Approvals {
             return;
         }
         // All that name a token name the same.
-        var known = new Key.OfFolder(true);
+        var known = new RequestList.Key.OfFolder(true);
         if (waiting.under(known).limit(1).anyMatch(entry -> !entry.folderTokenId.equals(id))) {
             endAll(waiting(known), Status.REVOKED, "", position);
         }
-        waiting(new Key.OfFolder(false)).forEach(request -> keepWaiting(new Entry(request, Status.WAITING, "", 0, id)));
+        waiting(new RequestList.Key.OfFolder(false))
+                .forEach(request -> keepWaiting(new Entry(request, Status.WAITING, "", 0, id)));
     }
 
     /** Ends the requests that would put a revoked token in force. */
     void onRevoked(String tokenHash, long position) {
-        endAll(waiting(new Key.Granting(tokenHash)), Status.REVOKED, "", position);
+        endAll(waiting(new RequestList.Key.Granting(tokenHash)), Status.REVOKED, "", position);
     }
 
     private Optional<String> flawOf(Event event, Rules rules) {
@@ -426,8 +430,8 @@ public final class Approvals {
 
     /** Large ones have a bound of their own, so that they push no others out. */
     private void forgetEnded() {
-        ended = (boundsBytes ? ended.withLast(MAX_LARGE_ENDED, new Key.Large()) : ended)
-                .withLast(MAX_ENDED, new Key.All());
+        ended = (boundsBytes ? ended.withLast(MAX_LARGE_ENDED, new RequestList.Key.Large()) : ended)
+                .withLast(MAX_ENDED, new RequestList.Key.All());
     }
 
     /**
