@@ -31,6 +31,19 @@ An offset with no id is trusted: an operator or an earlier release set it.
 Waiting at a damaged record would stop its bank until an operator moves the offset, and that needs all bridges stopped. So it is read three times, logged and passed over. Its payment gets no reply, and so is not paid.
 Our first version sought to the same offset to read it again. The client's source shows that it then throws its cached error, with no new fetch. Only giving the partition up drops that.
 
+## Cost
+
+`BridgeBenchmark` had 40 banks with one partition each, one broker and five real nodes on 32 cores. It warmed up for 25 s and measured 12 s. Three runs each, in turns, from topic to topic:
+
+| Rate | | p50, ms | p99, ms | The bridge's processor time, s |
+| --- | --- | --- | --- | --- |
+| 3,000 | Shared | 96, 94, 90 | 169, 153, 152 | 39, 38, 38 |
+| 3,000 | Lanes | 140, 145, 150 | 213, 217, 239 | 85, 90, 94 |
+| 30,000 | Shared | 123, 131, 131 | 258, 324, 320 | 44, 42, 44 |
+| 30,000 | Lanes | 170, 164, 169 | 248, 247, 247 | 98, 99, 95 |
+
+So the median rose by 40 to 50 ms, and the bridge takes over twice the processor time. Neither grows much with the rate, which points to the forty streams of transactions and look-ups. We took no profile. One look-up for all lanes is the first thing to try.
+
 ## What is left
 
 - The id comes from any broker. If that one lags by the milliseconds of a deletion, some of the new topic's records get two replies. None is lost.

@@ -28,7 +28,8 @@ A value's *weight* is three times its encoded size. That is an estimate, and we 
 | One merged page | 12 MiB, once it has an item that is sure to be the first |
 | One query | No more than it leaves free in the account, and 256 KiB in any case. Beyond that it gets 503 |
 
-A query is charged for all that it has been answered, also what it has dropped. That errs towards refusing, and a lone query still gets half of the account.
+A query is charged for the answers of its present round, and for up to 16 MiB of earlier ones. We first charged it for all, and thought half of the account ample.
+Within the hour an independent tester (a model) had a bank's feed refused for good on a small node: its search passed over 40,000 alerts of other banks, kept none, and began anew with each call. `QueryMemoryTest` has that.
 
 ## Cost
 

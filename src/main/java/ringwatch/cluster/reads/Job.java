@@ -21,8 +21,8 @@ public final class Job {
     /** What follows from an exception in a job that the node can do without. */
     record Fallback(FailureLog.Work work, Runnable onFailure) {}
 
-    /** Gives room for a query's answers, and says what follows if there is none. */
-    public record Room(LongPredicate tryHold, Runnable onNone) {}
+    /** Gives room for a query's answers, hears of its questions, and says what follows if there is no room. */
+    public record Room(LongPredicate tryHold, Runnable onQuestion, Runnable onNone) {}
 
     private final long index;
     private final @Nullable Room room;
@@ -75,13 +75,19 @@ public final class Job {
         return new Job(index, fallback, itsRoom, calledOff);
     }
 
-    /** Whether the job may go on with this answer. */
-    boolean findsRoomFor(Object answer) {
-        if (room == null || room.tryHold.test(Weight.bytesOf(answer))) {
-            return true;
+    /** For a question that is being asked: hands its answer on if there is room for it. */
+    <A> Consumer<A> ifItFits(Consumer<A> then) {
+        if (room == null) {
+            return then;
         }
-        room.onNone.run();
-        return false;
+        room.onQuestion.run();
+        return answer -> {
+            if (room.tryHold.test(Weight.bytesOf(answer))) {
+                then.accept(answer);
+            } else {
+                room.onNone.run();
+            }
+        };
     }
 
     /** Says when a transfer will time out for want of it, before its first step. */

@@ -78,7 +78,7 @@ public final class Router {
 
         @Override
         public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
-            ask(shards.groups(), shard, question, question.lane() == Lane.QUERY ? ifItFits(then) : then);
+            ask(shards.groups(), shard, question, question.lane() == Lane.QUERY ? job.ifItFits(then) : then);
         }
 
         @Override
@@ -125,14 +125,6 @@ public final class Router {
         @Override
         public Reads inSlowLane() {
             return new JobReads(job, Lane.SLOW);
-        }
-
-        private <A> Consumer<A> ifItFits(Consumer<A> then) {
-            return answer -> {
-                if (job.findsRoomFor(answer)) {
-                    then.accept(answer);
-                }
-            };
         }
 
         private void ask(Groups groups, int shard, Question<?> question, Consumer<?> taker) {

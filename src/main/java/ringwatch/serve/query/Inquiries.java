@@ -158,7 +158,8 @@ public final class Inquiries {
             job.callOff();
             answer.accept(read);
         };
-        var room = new Job.Room(memory::tryHold, () -> done.accept(new Read.Unavailable<>(NO_ROOM)));
+        var room =
+                new Job.Room(memory::tryHold, memory::onQuestion, () -> done.accept(new Read.Unavailable<>(NO_ROOM)));
         front.execute(() -> steps.run(job.within(room), done));
         front.after(
                 outbox.deadline().stretch(PATIENCE_NANOS),

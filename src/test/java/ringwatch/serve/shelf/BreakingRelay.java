@@ -2,6 +2,7 @@ package ringwatch.serve.shelf;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +24,13 @@ public final class BreakingRelay implements AutoCloseable {
     /** Meanwhile nothing passes. */
     public volatile boolean isDown;
 
-    private final ServerSocket listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
+    private final ServerSocket listener = new ServerSocket();
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
     public BreakingRelay(int serverPort) throws IOException {
+        // The kernel would otherwise take megabytes that nobody reads.
+        listener.setReceiveBufferSize(BUFFER_BYTES);
+        listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 256);
         Thread.startVirtualThread(() -> {
             try {
                 while (true) {
