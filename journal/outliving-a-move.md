@@ -54,10 +54,18 @@ Then the leader's site is lost, or the leader dies with the last writer, or the 
 | --- | --- |
 | Our first build, in which a new leader's first entry threw on a method that reflection could not reach | Dozens. Those trials each wait out the 30 s, so the run took 435 s |
 | Now | None, in 213 s on 20 cores with a load of over 100 from other work |
+| The same, at a load of over 200 | Clusters failed to elect their very first leader, before any move, and the run was stopped after 560 s. The test then ran ten clusters at once on 20 cores, and now runs five |
+
+Two single trials were also run with the old code, and failed: in one nobody was elected, and in the other three of the new seats led alone.
+On whole nodes the tester's three scripts now get service. Two of them were also run on 0.4.0 until the cluster was stuck, which was then started with this code: it served every row. The third missed its moment on busy cores.
 
 `GuardModel` now also asks, in each world and for each set of dead members up to two faults in all, whether one with the longest log can win. With Ratis's rule for candidates it finds a world where none can, for joining, leaving and swapping.
 
+Six whole nodes in three sites ran twice under load and random faults, beside other work. The first run was stopped after a power cut: one node was ready a second later than the 100 s that it allows, at a load of 120 in which the guard alone took 40 s from the cut.
+The second, with only the first compiler, had four rounds of faults. It kept all 2,070 rows and 1,002 alerts, and passed `audit`.
+
 ## What is left
 
+- The moves to and from four seats are in the model, but not among the halted ones.
 - Ratis still ignores the vote of an empty log. Within two faults that costs nothing.
 - A move's two sets are each guarded. So a power cut within the moment in which five become six, or six five, is outlasted with all members back, but not with one of the five dead.

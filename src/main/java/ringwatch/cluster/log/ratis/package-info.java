@@ -5,6 +5,7 @@
  * <p>{@link ringwatch.cluster.log.ratis.RatisLog} is the way in. {@code GuardRule} holds the guard's rule, {@code Guard} applies
  * it, and {@code Gate} enforces the outcome on every message. An entry travels from {@code Proposals} through
  * {@code Appender} and a {@code Link} to the follower's {@code Port} and {@code Inbox}, all on each member's {@code LogLoop}.
+ * {@code Voter} and {@code Moves} see to it that somebody can be elected at every step of a move of seats.
  *
  * <p>With six seats, a starting member needs answers from any four others, and with fewer seats from all others. Or it needs those
  * of three members that run and are up to date, or two with four seats. After all were stopped with SIGTERM, four of five go on

@@ -19,8 +19,8 @@ import ringwatch.cluster.log.ratis.HaltedMove.Entry;
 
 /** Each kind of move is halted after each member's write of each of its entries, and then meets each fault. */
 class HaltedMovesTest {
-    /** The members mostly wait. */
-    private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 12);
+    /** The members mostly wait, but those that get no core for 300 ms elect nobody. */
+    private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
     @TempDir
     Path root;
