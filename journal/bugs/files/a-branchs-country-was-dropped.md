@@ -10,4 +10,4 @@
 
 **Test.** `Pacs008ReaderTest.aPayeeIsInTheCountryOfItsBranch`.
 
-**Cost.** If 0.4.0 saved such a payment under another country or none, its resend gets 409.
+**What the fix broke.** A resend of what 0.4.0 had saved under another country got 409, as an independent tester (a model) showed. It is now also compared as that release read it.

@@ -201,7 +201,7 @@ class ResendsTest {
 
     private static Outcome asRefusedToday(SimulatedCluster cluster, Transfer again) {
         var staff = new Staff(cluster);
-        var readings = new EarlierReadings(List.of(again), List.of(again), 0);
+        var readings = new EarlierReadings(List.of(again), List.of(again), 0, List.of());
         StoredTransfer first = staff.read(node -> node.results().transfer(again.id()));
         return staff.await(
                 then -> staff.keepTrying((_, node) -> node.intake().answerResend(readings, first), _ -> true, then));

@@ -36,7 +36,9 @@ public final class Resends {
         var before4 = readings.beforeFormat4().stream().filter(_ -> lookup.predates(4, first));
         var later = readings.later().stream()
                 .filter(_ -> lookup.predates(6, first) || first.position() < readings.namedAt());
-        var asThen = Stream.concat(before4, later)
+        var before7 = readings.beforeFormat7().stream().filter(_ -> lookup.predates(7, first));
+        var asThen = Stream.of(before4, later, before7)
+                .flatMap(some -> some)
                 .filter(again -> match(again, first) != Match.OTHER)
                 .findFirst();
         asThen.ifPresentOrElse(

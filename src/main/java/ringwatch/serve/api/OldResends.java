@@ -61,13 +61,17 @@ final class OldResends implements RequestRows.Parser<Transfer> {
         patterns.require(transfer);
         if (mayHaveAny && row instanceof JsonRow json && (json.further() != null || json.has(EventParser.TIME_ZONE))) {
             doubt(transfer, row);
+        } else if (row instanceof Transaction transaction
+                && transaction.withoutBranchCountry().isPresent()) {
+            doubt(transfer, row);
         }
         return transfer;
     }
 
     @Override
     public Transfer recover(Fields line, BadInput refusal) {
-        if (!mayHaveAny || (line instanceof JsonRow json && !json.isWhole())) {
+        if ((line instanceof JsonRow json && !json.isWhole())
+                || (!mayHaveAny && Rereading.asFormat6Read(line).isEmpty())) {
             throw refusal;
         }
         var row = Relayed.orItself(line);

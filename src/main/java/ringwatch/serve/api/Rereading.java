@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import ringwatch.base.input.BadInput;
 import ringwatch.base.input.CountryCodes;
 import ringwatch.base.input.EventParser;
 import ringwatch.base.input.Fields;
+import ringwatch.base.input.NonValues;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.EarlierReadings;
+import ringwatch.serve.iso.Transaction;
 
 /**
  * A row as it may have been read before. That is never saved, and only compared with a transfer that stands. What its further
@@ -36,7 +39,25 @@ record Rereading(Fields row, Function<Fields, Optional<Transfer>> lenient) {
         return new EarlierReadings(
                 lenient.apply(bare()).stream().map(it -> it.under(first.id())).toList(),
                 later.map(it -> it.under(first.id())).toList(),
-                namedAt);
+                namedAt,
+                asFormat6Read(row).flatMap(lenient).stream()
+                        .map(it -> it.under(first.id()))
+                        .toList());
+    }
+
+    /** Empty if that is as it is read today. The lenient parser leaves out broken values. */
+    static Optional<Fields> asFormat6Read(Fields row) {
+        if (row instanceof Transaction transaction) {
+            return transaction.withoutBranchCountry().map(Fields.class::cast);
+        }
+        try {
+            return Optional.of(row)
+                    .filter(_ -> Stream.of("time", "currency", COUNTRY, EventParser.TIME_ZONE, EventParser.RESEND_KEY)
+                            .map(row::get)
+                            .anyMatch(text -> text != null && NonValues.isBroken(text)));
+        } catch (BadInput _) {
+            return Optional.empty();
+        }
     }
 
     private Fields bare() {

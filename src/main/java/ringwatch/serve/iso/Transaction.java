@@ -48,6 +48,14 @@ public final class Transaction implements Item {
         return ownTime() != null && parts.get(Part.ACCEPTED) == null ? Optional.of(withoutOwnTime()) : Optional.empty();
     }
 
+    /** Empty unless it has one, which the releases before format 7 did not read. */
+    public Optional<Transaction> withoutBranchCountry() {
+        return parts.first(Part.PAYEE_BRANCH_COUNTRY) == null
+                ? Optional.empty()
+                : Optional.of(
+                        new Transaction(message, header, parts.without(Part.PAYEE_BRANCH_COUNTRY), number, place));
+    }
+
     Transaction withoutOwnTime() {
         return new Transaction(message, header, parts.without(Part.ACCEPTED, Part.NESTED_ACCEPTED), number);
     }

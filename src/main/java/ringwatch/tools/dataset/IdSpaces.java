@@ -80,7 +80,7 @@ final class IdSpaces {
         var notes = new ArrayList<String>();
         if (twins.get() > 0) {
             notes.add(twins + " rows are not saved again, since the cluster has them "
-                    + (hasBankColumn ? "from a history with no bank" : "in their banks' id spaces"));
+                    + (hasBankColumn ? "in another id space" : "in their banks' id spaces"));
         }
         if (!hasBankColumn && !banks.isEmpty()) {
             notes.add("it has no column bank, so no bank can read or report its transfers");
@@ -123,19 +123,22 @@ final class IdSpaces {
         var found = new HashSet<>(
                 stored.samePayments(transfers.stream().flatMap(this::twinsOf).toList()));
         // A statement of two accounts has one payment as its bank's debit, and as a credit with no bank.
-        transfers.stream()
-                .filter(row -> hasBankColumn && !Subject.senderOf(row.id()).equals(Subject.HUB))
-                .forEach(found::add);
+        transfers.stream().filter(this::isOfBank).forEach(found::add);
         return IntStream.range(0, transfers.size())
                 .filter(i -> !found.isEmpty() && twinsOf(transfers.get(i)).anyMatch(found::contains))
                 .boxed()
                 .toList();
     }
 
+    private boolean isOfBank(Transfer row) {
+        return hasBankColumn && banks.contains(Subject.senderOf(row.id()));
+    }
+
+    /** What stands before a colon may be a bank that has no token yet, or a part of the id. */
     private Stream<Transfer> twinsOf(Transfer row) {
-        return hasBankColumn && !Subject.senderOf(row.id()).equals(Subject.HUB)
-                ? Subject.inHubsSpace(row.id()).map(row::under).stream()
-                : banks.stream().map(bank -> row.under(Name.of(bank + ":" + row.id())));
+        return Stream.concat(
+                Subject.inHubsSpace(row.id()).filter(_ -> hasBankColumn).map(row::under).stream(),
+                isOfBank(row) ? Stream.empty() : banks.stream().map(bank -> row.under(Name.of(bank + ":" + row.id()))));
     }
 
     private static List<Transfer> ends(List<Transfer> transfers) {

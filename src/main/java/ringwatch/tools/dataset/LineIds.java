@@ -5,10 +5,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Transfer;
@@ -24,13 +25,18 @@ final class LineIds {
     /** So many of the first lines, and of those past the end, are looked up. If none is stored, only one in so many of the rest is. */
     private static final int LINES = 1000;
 
+    private static final int MOST_BANKS = 100;
+
     private final StoredRows stored;
     private final Table table;
     private final LongPredicate isLookedUp;
     private final List<Probe> probes = new ArrayList<>();
     private final Map<Payment, Long> linesOfUnsaved = new HashMap<>();
-    private final Map<Payment, String> idsOfDisplaced = new HashMap<>();
-    private @Nullable Line lastValid;
+    private final Map<Payment, Probe> displaced = new HashMap<>();
+
+    /** A valid row of each bank in the file. A line's id may be stored in the id space of any. */
+    private final Map<String, Line> ofEachBank = new TreeMap<>();
+
     private long nextLine = 1;
     private boolean isAnyStored;
 
@@ -42,10 +48,23 @@ final class LineIds {
         this.table = table;
         this.isLookedUp = isLookedUp;
         table.passOverFittingLines(line -> {
+            var bank = new TableRow(table, line, false).cell(FileKind.BANK);
+            if (!ofEachBank.containsKey(bank)
+                    && ofEachBank.size() < MOST_BANKS
+                    && transferOn(line).isPresent()) {
+                ofEachBank.put(bank, line);
+            }
+            return ofEachBank.isEmpty()
+                    || !table.header().sourceOf(FileKind.BANK).equals(Source.NONE);
+        });
+        table.passOverFittingLines(line -> {
             transferOn(line).ifPresent(transfer -> {
-                lastValid = line;
                 probeEmptyLinesBefore(line.number());
-                probe(new Probe(nextLine++, transfer, true));
+                probe(new Probe(nextLine, transfer, true));
+                idsOn(nextLine)
+                        .filter(other -> !other.transfer.id().equals(transfer.id()))
+                        .forEach(this::probe);
+                nextLine++;
             });
             return true;
         });
@@ -60,21 +79,29 @@ final class LineIds {
         }
         var all = new LineIds(client, table, _ -> true);
         var moved = all.linesOfUnsaved.entrySet().stream()
-                .filter(row -> all.idsOfDisplaced.containsKey(row.getKey()))
+                .filter(row -> all.displaced.get(row.getKey()) instanceof Probe stored && stored.line != row.getValue())
                 .min(Map.Entry.comparingByValue());
         if (moved.isPresent()) {
             throw new BadInput(table.file().at(moved.get().getValue()) + "nothing is saved, since the cluster has this"
-                    + " payment as " + all.idsOfDisplaced.get(moved.get().getKey()) + ". With ids from #line, each row"
+                    + " payment as "
+                    + Objects.requireNonNull(all.displaced.get(moved.get().getKey()))
+                            .transfer
+                            .id() + ". With ids from #line, each row"
                     + " must keep its line: leave a line blank in place of deleting it, and add new ones at the end");
         }
     }
 
     private void probeEmptyLinesBefore(long end) {
-        for (; nextLine < end && lastValid != null; nextLine++) {
-            long number = nextLine;
-            transferOn(new Line(number, lastValid.cells(), false, null))
-                    .ifPresent(transfer -> probe(new Probe(number, transfer, false)));
+        for (; nextLine < end; nextLine++) {
+            idsOn(nextLine).forEach(this::probe);
         }
+    }
+
+    private Stream<Probe> idsOn(long number) {
+        return ofEachBank.values().stream()
+                .filter(_ -> isLookedUp.test(number))
+                .flatMap(row -> transferOn(new Line(number, row.cells(), false, null)).stream())
+                .map(transfer -> new Probe(number, transfer, false));
     }
 
     private Optional<Transfer> transferOn(Line line) {
@@ -102,8 +129,7 @@ final class LineIds {
             if (spellings.isEmpty() && probe.isRow) {
                 linesOfUnsaved.putIfAbsent(own, probe.line);
             } else if (!probe.isRow || !spellings.contains(own)) {
-                spellings.forEach(
-                        it -> idsOfDisplaced.put(it, probe.transfer.id().toString()));
+                spellings.forEach(it -> displaced.put(it, probe));
             }
         }
         probes.clear();

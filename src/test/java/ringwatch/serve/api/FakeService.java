@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.FolderSecrets;
 import ringwatch.base.config.SealingKey;
@@ -128,7 +129,7 @@ class FakeService implements Service, Intake, Results, Imports {
     @Override
     public CompletableFuture<Outcome> answerResend(EarlierReadings again, StoredTransfer first) {
         var saved = first.payment().transfer();
-        var match = again.later().stream()
+        var match = Stream.concat(again.later().stream(), again.beforeFormat7().stream())
                 .map(it -> EarlierTransfers.match(it, saved).unlessTimesDiffer(it, saved))
                 .filter(it -> it != Match.OTHER)
                 .findFirst()

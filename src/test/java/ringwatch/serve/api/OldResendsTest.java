@@ -64,6 +64,19 @@ class OldResendsTest {
     }
 
     @Test
+    void soDoesWhatFormat6StampedForItsBrokenTime() {
+        var old = new Transfer(Name.of("T"), Name.of("A"), Name.of("B"), 500, 1, true, null);
+        try (var upgraded = Served.createdIn(6, new FakeService())) {
+            var broken = ClosedSchemaTest.transferWith("'time':'#VALUE!'");
+            upgraded.admin.submit(broken).isProblem(400, "time");
+            upgraded.node.stored =
+                    new Read.Found<>(new StoredTransfer(1, new Event.Live(old), FakeService.approval(old.id())));
+
+            upgraded.admin.submit(broken).ok();
+        }
+    }
+
+    @Test
     void soDoesWhatFormat5TookBeforeAnyNameIsSaved() {
         var old = new Transfer(Name.of("T"), Name.of("A"), Name.of("B"), 500, 1, true, null);
         try (var upgraded = Served.createdIn(5, new FakeService())) {

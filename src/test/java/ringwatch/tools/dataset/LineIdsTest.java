@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +37,35 @@ class LineIdsTest extends ImportStory {
         assertThat(loadAmounts(amounts)).isTrue();
 
         assertThat(savedIds()).contains("june:6");
+    }
+
+    @Test
+    void aRowThatMovesOntoAnotherBanksLineIsFound() throws IOException {
+        banks = List.of("north", "south");
+        isStored("north%3Ajuly%3A2", "7.00");
+        Files.writeString(dir.resolve("history.csv"), """
+                payer,payee,amount,time,bank
+                A,B,3,2026-01-01T10:00:00Z,south
+                A,B,7,2026-01-01T10:00:00Z,north
+                """);
+
+        assertThatThrownBy(() -> load("--column=id='july'+#line")).hasMessageContaining("as north:july:2");
+    }
+
+    @Test
+    void aCreditThatWasSavedInItsOwnBanksSpaceIsNotSavedAgain() throws IOException {
+        banks = List.of("north");
+        isStored("north%3Ajuly%3A2", "7.00");
+        Files.writeString(dir.resolve("history.csv"), """
+                payer,payee,amount,time
+                B,A,7,2026-01-01T10:00:00Z
+                B,A,-3,2026-01-01T10:00:00Z
+                """);
+
+        assertThat(load("--column=id='july'+#line", "--column=bank='north'", "--minus=debit"))
+                .isTrue();
+
+        assertThat(savedIds()).containsExactly("north:july:3");
     }
 
     private boolean loadAmounts(String amounts) throws IOException {
