@@ -108,19 +108,18 @@ def _earlier_reports(story: Story, turn: Turn) -> list[Warned]:
 
 
 def is_new_report(story: Story, turn: Turn) -> bool:
-    """A reporter's further report of a transfer is new if it has new words, and false alarms ended the others."""
+    """The same report again keeps its verdict, and one with new words is new."""
     why = story.why(turn.step, turn.tick)
-    return all(report.state == "ended" and report.text != why for report in _earlier_reports(story, turn))
+    return all(report.text != why for report in _earlier_reports(story, turn))
 
 
 def _report(story: Story, turn: Turn) -> None:
-    why, new = story.why(turn.step, turn.tick), is_new_report(story, turn)
-    if any(report.text == why and report.state == "ended" for report in _earlier_reports(story, turn)):
+    if not is_new_report(story, turn):
         return
+    why = story.why(turn.step, turn.tick)
     payee = story.payments[turn.subject].payee
     report = _warn(story, turn, "report", turn.subject, payee, f"@{turn.answer.body['case']}", text=why)
     report.payees_bank = turn.before.accounts[payee].get("bank")
-    report.state = "stands" if new else "unsure"
 
 
 def _pass_verdict(story: Story, turn: Turn) -> None:

@@ -42,8 +42,9 @@ class View:
         return bool(self.transfers[transfer]["money"] == "waiting")
 
     def resolver(self, transfer: str) -> str | None:
-        actions = self.transfers[transfer]["actions"]
-        return next((str(a["by"]) for a in actions if a["action"] in ("release", "reject") and a["counts"]), None)
+        """The second name, if there was one."""
+        actions = (a for a in self.transfers[transfer]["actions"] if a["action"] in ("release", "reject"))
+        return next((str(a.get("approved_by") or a["by"]) for a in actions if a["counts"]), None)
 
     def alerts_of(self, transfer: str) -> list[Alert]:
         return [alert for alert in self.alerts if alert.transfer == transfer]
