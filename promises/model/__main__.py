@@ -34,8 +34,8 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="promises/run model", description=__doc__)
     add = parser.add_argument
     add("--seed", type=int, default=1, help="that of the first round; the others count on from it (default: 1)")
-    add("--rounds", type=int, default=6, help="each has rules of its own (default: 6)")
-    add("--minutes", type=float, help="play rounds for this long instead")
+    add("--rounds", type=int, default=3, help="each has rules of its own (default: 3)")
+    add("minutes", type=float, nargs="?", help="play rounds for this long instead")
     add("--stories", type=int, default=60, help="told side by side in each round (default: 60)")
     add("--faults", action="store_true", help="kill and pause nodes meanwhile")
     add("--shrink", type=re.compile, default="", metavar="REGEX", help="shorten only the failures that have a match")
