@@ -55,6 +55,7 @@ Then the leader's site is lost, or the leader dies with the last writer, or the 
 | Our first build, in which a new leader's first entry threw on a method that reflection could not reach | Dozens. Those trials each wait out the 30 s, so the run took 435 s |
 | Now | None, in 213 s on 20 cores with a load of over 100 from other work |
 | The same, at a load of over 200 | Clusters failed to elect their very first leader, before any move, and the run was stopped after 560 s. The test then ran ten clusters at once on 20 cores, and now runs five |
+| Five at once, at a load that fell from 200 to 120 | None, in 276 s |
 
 Two single trials were also run with the old code, and failed: in one nobody was elected, and in the other three of the new seats led alone.
 On whole nodes the tester's three scripts now get service. Two of them were also run on 0.4.0 until the cluster was stuck, which was then started with this code: it served every row. The third missed its moment on busy cores.

@@ -11,3 +11,5 @@
 **Cost.** None while the others run.
 
 **Tests.** The log's `BadDisksTest.damageThatStrikesAllAndThenPassesCostsNoLog`. `LogFilesTest.aLogThatWasSetAsideIsKeptUntilItsReplacementIsWhole` had a lone member set its log aside. It now has the others run and send no entries.
+
+On five whole nodes whose reads of the log failed for the first 25 s of a start, service came back with every row, and no log was set aside.
