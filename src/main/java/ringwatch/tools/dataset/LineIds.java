@@ -79,7 +79,7 @@ final class LineIds {
         }
         var all = new LineIds(client, table, _ -> true);
         var moved = all.linesOfUnsaved.entrySet().stream()
-                .filter(row -> all.displaced.get(row.getKey()) instanceof Probe stored && stored.line != row.getValue())
+                .filter(row -> all.isStoredOnAnotherLine(row.getKey(), row.getValue()))
                 .min(Map.Entry.comparingByValue());
         if (moved.isPresent()) {
             throw new BadInput(table.file().at(moved.get().getValue()) + "nothing is saved, since the cluster has this"
@@ -89,6 +89,11 @@ final class LineIds {
                             .id() + ". With ids from #line, each row"
                     + " must keep its line: leave a line blank in place of deleting it, and add new ones at the end");
         }
+    }
+
+    private boolean isStoredOnAnotherLine(Payment payment, long line) {
+        var found = displaced.get(payment);
+        return found != null && found.line != line;
     }
 
     private void probeEmptyLinesBefore(long end) {
