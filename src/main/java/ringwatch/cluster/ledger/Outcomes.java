@@ -7,6 +7,7 @@ import java.util.function.ToIntFunction;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Reason;
 import ringwatch.base.wire.Codec;
+import ringwatch.base.wire.Formats;
 
 /**
  * Reads how checks ended in place, one after another. Each outcome is a position, a number with its kind and its reasons, and for
@@ -52,13 +53,18 @@ public final class Outcomes {
 
         /** A timeout is a verdict with no findings. */
         public Writer add(Kind kind, Verdict verdict) {
+            return add(kind, verdict, Formats.NEWEST);
+        }
+
+        /** Leaves out what evidence cannot say in the log's format. */
+        public Writer add(Kind kind, Verdict verdict, int format) {
             int reasons = 0;
             for (var evidence : verdict.findings()) {
                 reasons |= Rows.bitsOf(evidence);
             }
             writeHeader(verdict.position(), kind, reasons);
             for (var evidence : verdict.findings()) {
-                var bytes = EVIDENCE.encode(evidence);
+                var bytes = EVIDENCE.upTo(format).encode(evidence);
                 out.writeVarInt(evidence.weak() ? NO_SHARD : caseShard.applyAsInt(evidence), false);
                 out.writeVarInt(bytes.length, true);
                 out.writeBytes(bytes);

@@ -85,7 +85,7 @@ public final class Recorder {
     }
 
     private void add(Outcomes.Kind kind, Verdict verdict) {
-        onAdded(outcomes.add(kind, verdict));
+        onAdded(outcomes.add(kind, verdict, ledger.format()));
     }
 
     private void onAdded(Outcomes.Writer gathered) {

@@ -1,47 +1,56 @@
 package ringwatch.serve.casework;
 
-import static ringwatch.base.model.Payments.sum;
 import static ringwatch.serve.casework.Sentence.count;
 import static ringwatch.serve.casework.Sentence.span;
 
+import java.math.BigInteger;
 import java.util.Currency;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import ringwatch.base.model.Name;
-import ringwatch.base.model.Payments;
+import ringwatch.base.model.Passage;
 import ringwatch.base.model.Rules;
-import ringwatch.base.model.Transfer;
 import ringwatch.serve.casework.CaseFile.Exhibit;
 import ringwatch.serve.casework.Gradings.Suspicion;
 
-/** Explains a {@code pass_through} from the transfers that it cites. Its account is the judged transfer's payer. */
+/** Explains a {@code pass_through} by the {@link Passage} that its check recorded. Before format 7 none did, and it names no sums. */
 record PassExplanation() implements Explanation.Graded {
+    private static final String SHAPES = "abroad, through a funnel or a relay, or to a payee who gathers such sums";
+
     @Override
     public String summary(Exhibit exhibit, Currency currency) {
-        var in = own(exhibit, Transfer::payee);
-        var out = own(exhibit, Transfer::payer);
+        var judged = exhibit.subject().transfer();
+        var passage = exhibit.alert().evidence().passage();
+        if (passage == null) {
+            return "%s passed on money that it had just received, and paid %s to %s."
+                    .formatted(judged.payer(), Sentence.money(judged, currency), judged.payee());
+        }
         return "%s received %s from %s, and passed %s on to %s in %s."
                 .formatted(
-                        exhibit.subject().transfer().payer(),
-                        Sentence.money(sum(in), currency),
-                        count(distinct(in, Transfer::payer), "payer"),
-                        Sentence.money(sum(out), currency),
-                        count(distinct(out, Transfer::payee), "payee"),
-                        span(List.of(in.getFirst(), out.getLast())));
+                        judged.payer(),
+                        Sentence.money(new BigInteger(passage.incomeMinor()), currency),
+                        count(passage.payers(), "payer"),
+                        Sentence.money(new BigInteger(passage.outgoMinor()), currency),
+                        count(passage.payees(), "payee"),
+                        span(judged.timeMicros() - passage.startMicros()));
     }
 
     @Override
     public String strength(Exhibit exhibit, Rules rules, Currency currency) {
-        return "that is more than the account had received before, within %s, and %s"
-                .formatted(span(rules.busyWindowMicros()), exhibit.isWhole() ? shape(exhibit) : "of where it went");
+        var passage = exhibit.alert().evidence().passage();
+        var shape = switch (passage == null ? Passage.Shape.NONE : passage.shape()) {
+            case NONE -> "the money went " + SHAPES;
+            case ABROAD -> "it went to a high-risk country";
+            case FUNNEL -> "the money of many payers went to few payees";
+            case RELAY -> "its largest payer had just received unusual sums too";
+            case GATHER -> "the payee has gathered unusual sums from three payers or more";
+        };
+        return "the account received more than it had %s, and %s".formatted(earlier(rules), shape);
     }
 
     @Override
     public String lack(Rules rules) {
-        return "the account had received as much before, within %s, or the money did not go abroad, through a funnel or a relay, or to a payee who gathers such sums"
-                .formatted(span(rules.busyWindowMicros()));
+        return "the account had received as much, or very often, %s, or the money did not go %s"
+                .formatted(earlier(rules), SHAPES);
     }
 
     @Override
@@ -59,35 +68,8 @@ record PassExplanation() implements Explanation.Graded {
         return false;
     }
 
-    /** Only a relay and a gathering cite transfers between other accounts. */
-    private static String shape(Exhibit exhibit) {
-        var account = exhibit.subject().transfer().payer();
-        var further = cited(exhibit)
-                .filter(leg -> !leg.payer().equals(account) && !leg.payee().equals(account))
-                .toList();
-        var in = own(exhibit, Transfer::payee);
-        if (further.isEmpty()) {
-            return Payments.isFunnel(in, own(exhibit, Transfer::payer))
-                    ? "the money of many payers went to few payees"
-                    : "it went to a high-risk country";
-        }
-        var payee = exhibit.subject().transfer().payee();
-        return further.stream().allMatch(leg -> leg.payee().equals(payee))
-                        && in.stream().noneMatch(leg -> leg.payer().equals(payee))
-                ? "the payee has gathered unusual sums from three payers or more"
-                : "an account that it dealt with had just received unusual sums too";
-    }
-
-    private static List<Transfer> own(Exhibit exhibit, Function<Transfer, Name> end) {
-        var account = exhibit.subject().transfer().payer();
-        return cited(exhibit).filter(leg -> end.apply(leg).equals(account)).toList();
-    }
-
-    private static Stream<Transfer> cited(Exhibit exhibit) {
-        return exhibit.legs().stream().map(TransferFile::transfer);
-    }
-
-    private static int distinct(List<Transfer> legs, Function<Transfer, Name> end) {
-        return (int) legs.stream().map(end).distinct().count();
+    private static String earlier(Rules rules) {
+        return "between %s and %s before this transfer (in sums of at least a fiftieth of it)"
+                .formatted(span(rules.busyWindowMicros()), span(rules.passWindowMicros()));
     }
 }

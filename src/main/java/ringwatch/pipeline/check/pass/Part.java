@@ -5,9 +5,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Name;
-import ringwatch.base.model.Payments;
 import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.model.Twin;
@@ -43,16 +43,17 @@ record Part(Transfer transfer, long position, boolean isUndone, boolean isImport
                         || parts.stream().noneMatch(other -> part.asTwin().givesWayTo(other.asTwin())));
     }
 
-    static List<Transfer> transfers(Collection<Part> parts) {
-        return parts.stream().map(Part::transfer).toList();
-    }
-
     static BigInteger sum(Collection<Part> parts) {
-        return Payments.sum(transfers(parts));
+        return sum(parts.stream().mapToLong(part -> part.transfer.amountMinor()));
     }
 
     static BigInteger sumOfEdges(Collection<Edge> edges) {
-        return Payments.sum(edges.stream().mapToLong(Edge::amountMinor));
+        return sum(edges.stream().mapToLong(Edge::amountMinor));
+    }
+
+    /** Dozens of the largest amounts do not fit a long. */
+    private static BigInteger sum(LongStream amountsMinor) {
+        return amountsMinor.mapToObj(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
     }
 
     long time() {

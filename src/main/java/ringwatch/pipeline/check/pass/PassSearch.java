@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
+import ringwatch.base.model.Passage.Shape;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Subject;
 import ringwatch.pipeline.check.Agenda;
@@ -67,7 +68,7 @@ final class PassSearch {
         if (holding.isEmpty()) {
             return;
         }
-        var anyEvidence = evidence(holding.getFirst(), List.of());
+        var anyEvidence = evidence(holding.getFirst(), Shape.NONE, List.of());
         if (!rules.graded()) {
             agenda.finish(anyEvidence);
             return;
@@ -82,11 +83,11 @@ final class PassSearch {
                 .filter(span -> !rules.isBelowFloor(Reason.PASS_THROUGH, subject.transfer()) && parts.isUnusual(span))
                 .toList();
         readFurther(unusual.stream()
-                .takeWhile(span -> !isStrongAlone(span))
+                .takeWhile(span -> shapeAlone(span).isEmpty())
                 .filter(span -> span.givesPayeeOneIn(SHARE_OF_RELAY_AND_GATHER))
                 .toList());
         agenda.defer(() -> agenda.finish(unusual.stream()
-                .flatMap(span -> grounds(span).map(used -> evidence(span, used)).stream())
+                .flatMap(span -> ifStrong(span).stream())
                 .findFirst()
                 .orElse(anyEvidence.asWeak())));
     }
@@ -116,26 +117,32 @@ final class PassSearch {
         });
     }
 
-    private boolean isStrongAlone(Span span) {
-        return span.givesPayeeOneIn(SHARE_OF_ABROAD_AND_FUNNEL)
-                && (FlowCheck.paysHighRisk(
-                                subject, Objects.requireNonNull(payee).country())
-                        || span.isFunnel());
+    /** The shapes that need no further transfers. */
+    private Optional<Shape> shapeAlone(Span span) {
+        if (!span.givesPayeeOneIn(SHARE_OF_ABROAD_AND_FUNNEL)) {
+            return Optional.empty();
+        } else if (span.isFunnel()) {
+            return Optional.of(Shape.FUNNEL);
+        }
+        return Optional.of(Shape.ABROAD)
+                .filter(_ -> FlowCheck.paysHighRisk(
+                        subject, Objects.requireNonNull(payee).country()));
     }
 
-    /** The further transfers that make an unusual span strong, if it is. */
-    private Optional<List<Part>> grounds(Span span) {
-        if (isStrongAlone(span)) {
-            return Optional.of(List.of());
-        } else if (!span.givesPayeeOneIn(SHARE_OF_RELAY_AND_GATHER)) {
-            return Optional.empty();
+    /** Takes an unusual span. */
+    private Optional<Evidence> ifStrong(Span span) {
+        var alone = shapeAlone(span);
+        if (alone.isPresent() || !span.givesPayeeOneIn(SHARE_OF_RELAY_AND_GATHER)) {
+            return alone.map(shape -> evidence(span, shape, List.of()));
         }
         var before = Objects.requireNonNull(feeds.get(span.feed()));
         return before.spans(1, false).stream()
                 .filter(before::isUnusual)
                 .findFirst()
-                .map(relayed -> relayed.parts().toList())
-                .or(() -> Optional.of(gathered()).filter(this::isGathering));
+                .map(relayed -> evidence(span, Shape.RELAY, relayed.parts().toList()))
+                .or(() -> Optional.of(gathered())
+                        .filter(this::isGathering)
+                        .map(used -> evidence(span, Shape.GATHER, used)));
     }
 
     private List<Part> gathered() {
@@ -155,7 +162,7 @@ final class PassSearch {
         return edge.timeMicros() >= windowStart;
     }
 
-    private Evidence evidence(Span span, List<Part> used) {
+    private Evidence evidence(Span span, Shape shape, List<Part> used) {
         var transfer = subject.transfer();
         var ids = Stream.concat(span.parts(), used.stream())
                 .sorted(Part.IN_TIME)
@@ -163,6 +170,11 @@ final class PassSearch {
                 .distinct()
                 .toList();
         return new Evidence(
-                Reason.PASS_THROUGH, ids, List.of(transfer.payer(), transfer.payee()), List.of(), subject.position());
+                        Reason.PASS_THROUGH,
+                        ids,
+                        List.of(transfer.payer(), transfer.payee()),
+                        List.of(),
+                        subject.position())
+                .with(span.asPassage(shape));
     }
 }

@@ -7,7 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import ringwatch.base.model.Payments;
+import ringwatch.base.model.Passage;
+import ringwatch.base.model.Rules;
 
 /**
  * What an account received from some moment until just before one of its payments, and what it paid after that moment.
@@ -32,8 +33,21 @@ record Span(List<Part> in, List<Part> out, BigInteger income, BigInteger toPayee
         return times(toPayee, shares).compareTo(income) >= 0;
     }
 
+    /** Whether many payers, none of whom gave over half, paid an account that then paid at most half as many payees. */
     boolean isFunnel() {
-        return Payments.isFunnel(Part.transfers(in), Part.transfers(out));
+        var byPayer = byPayer();
+        return byPayer.size() >= Math.max(Rules.FUNNELS_PAYERS, 2 * payees())
+                && byPayer.stream().allMatch(ofOne -> times(Part.sum(ofOne), 2).compareTo(income) <= 0);
+    }
+
+    Passage asPassage(Passage.Shape shape) {
+        return new Passage(
+                Collections.min(in, Part.IN_TIME).time(),
+                income.toString(),
+                byPayer().size(),
+                Part.sum(out).toString(),
+                payees(),
+                shape);
     }
 
     /** The latest part from the largest payer. */
@@ -43,6 +57,10 @@ record Span(List<Part> in, List<Part> out, BigInteger income, BigInteger toPayee
 
     Stream<Part> parts() {
         return Stream.concat(in.stream(), out.stream());
+    }
+
+    private int payees() {
+        return (int) out.stream().map(Part::payee).distinct().count();
     }
 
     private List<Part> ofLargestPayer() {
