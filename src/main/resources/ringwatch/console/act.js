@@ -35,7 +35,10 @@ const VERBS = {
  * @typedef {{ kind: Thing["kind"], id: string, name?: string, details?: () => Child[], seen?: Seen }} Subject
  */
 
-/** @typedef {{ title: string, subject: string, about: string, maxLength: number, details?: Child[] }} Question */
+/** @typedef {{ title: string, subject: string, about: string, maxLength: number, details?: Child[], topic?: string }} Question */
+
+/** The reason of the last question that was refused, for when it is asked again on this page. A topic names a subject whose words may change. */
+let draft = { question: "", why: "" };
 
 export const STAYS_OPEN = " The case stays open, because it has further alerts.";
 export const WAITS = "Not done yet: it waits for a second approval.";
@@ -47,9 +50,11 @@ export const WAITS = "Not done yet: it waits for a second approval.";
  * @param {(why: string, despite?: number) => Promise<void>} work
  * @param {() => void} refresh
  */
-export function askWhy({ title, subject, about, maxLength, details = [] }, work, refresh) {
+export function askWhy({ title, subject, about, maxLength, details = [], topic = subject }, work, refresh) {
   const dialog = el("dialog");
-  const why = el("textarea", { required: maxLength > 0, rows: 3, maxLength });
+  const question = `${title} ${topic}`;
+  const value = draft.question === question ? draft.why : "";
+  const why = el("textarea", { required: maxLength > 0, rows: 3, maxLength, value });
   const error = el("p", { className: "error", role: "alert" });
   const submit = el("button", "primary", title);
   const cancel = button("Cancel", () => dialog.close());
@@ -66,7 +71,9 @@ export function askWhy({ title, subject, about, maxLength, details = [] }, work,
     controls.replaceChildren(cancel, submit);
     setSending(true);
     try {
+      draft = { question, why: why.value };
       await work(why.value, despite);
+      draft.why = "";
       dialog.close();
     } catch (failure) {
       error.textContent = explain(failure);
@@ -74,6 +81,8 @@ export function askWhy({ title, subject, about, maxLength, details = [] }, work,
       const objection = failure instanceof Problem && failure.despite;
       // It stands apart from the first button, so that a double click cannot reach it.
       if (objection) controls.prepend(button(`${title} anyway`, () => send(objection), "bad first"));
+      // The same view would be refused again, and a newer one must first be shown.
+      else if (isRefusal(failure)) submit.replaceWith(button("Show what has changed", () => dialog.close(), "primary"));
     }
     setSending(false);
     if (dialog.open) dialog.onclose = refresh;
@@ -103,6 +112,7 @@ export function askWhy({ title, subject, about, maxLength, details = [] }, work,
 
 /** A question belongs to the page that asked it. Work that was sent goes on, and tells its end in a toast. */
 export function closeDialogs() {
+  draft.why = "";
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
 }
 
@@ -246,7 +256,7 @@ export const causeOf = (failure) =>
   );
 
 /** @param {unknown} failure */
-export const explain = (failure) =>
-  failure instanceof Problem && [409, 412].includes(failure.status)
-    ? `Not done: ${causeOf(failure)}.`
-    : messageOf(failure);
+export const isRefusal = (failure) => failure instanceof Problem && [409, 412].includes(failure.status);
+
+/** @param {unknown} failure */
+export const explain = (failure) => (isRefusal(failure) ? `Not done: ${causeOf(failure)}.` : messageOf(failure));

@@ -5,6 +5,11 @@ const BENDS = [0, 120, -120, 230, -230, 340, -340, 480, -480];
 const SAMPLES = 40;
 const MARGIN = 3;
 
+/** How far a label may lie from its arrow's middle, in parts of its length, the least first. */
+const SLIDES = [0, -0.12, 0.12, -0.24, 0.24, -0.34, 0.34];
+const LETTER_WIDTH = 7;
+const LABEL_HEIGHT = 16;
+
 /**
  * @param {import("cytoscape").Core} graph
  * @param {number} column the distance between two
@@ -34,6 +39,30 @@ export function routeArrows(graph, column) {
     const twins = edge.codirectedEdges().toArray();
     edge.data("bend", bend + Math.sign(bend) * 100 * twins.indexOf(edge));
     edge.toggleClass("bent", bend !== 0).toggleClass("over", clear === undefined);
+  }
+  spreadLabels(graph);
+}
+
+/**
+ * Arrows that cross do so in their middles, where their labels are. So a label slides along its arrow until it covers none.
+ * @param {import("cytoscape").Core} graph
+ */
+function spreadLabels(graph) {
+  /** @type {{ x: number, y: number, reach: number }[]} */
+  const placed = [];
+  for (const edge of graph.edges().filter((each) => !each.isLoop() && !!each.data("label"))) {
+    const [from, to, middle] = [edge.sourceEndpoint(), edge.targetEndpoint(), edge.midpoint()];
+    const reach = (edge.data("label").length * LETTER_WIDTH) / 2 + MARGIN;
+    const places = SLIDES.map((part) => ({
+      x: middle.x + part * (to.x - from.x),
+      y: middle.y + part * (to.y - from.y),
+      reach,
+    }));
+    const free = places.find(({ x, y }) =>
+      placed.every((other) => Math.abs(x - other.x) >= reach + other.reach || Math.abs(y - other.y) >= LABEL_HEIGHT),
+    ) ?? { ...middle, reach };
+    placed.push(free);
+    edge.style({ "text-margin-x": free.x - middle.x, "text-margin-y": free.y - middle.y });
   }
 }
 

@@ -5,6 +5,17 @@ import { actionsOf, CHECKED } from "./reasons.js";
 /** @typedef {Partial<Record<"actions" | "min_amounts", Record<string, string>>>} Own */
 
 /**
+ * What the page calls the banks' amounts, by their names in the API.
+ * @param {RuleValue | undefined} banks
+ */
+export const banksTitles = (banks) =>
+  Object.fromEntries(
+    Object.keys(banks ?? {}).flatMap((bank) =>
+      CHECKED.map(([kind, { label }]) => [`banks.${bank}.min_amounts.${kind}`, `${bank}: ${label}, from`]),
+    ),
+  );
+
+/**
  * @param {RuleValue | undefined} value
  * @param {boolean} mayChange
  * @param {Me} me

@@ -1,12 +1,13 @@
 // Releasing or rejecting many transfers: what is at stake beforehand, and what came of it however it ended.
-import { askWhy, causeOf, explain, STAYS_OPEN } from "./act.js";
+import { askWhy, causeOf, STAYS_OPEN } from "./act.js";
 import { json, messageOf, Problem, pathOf } from "./api.js";
 import { button, el, toast } from "./dom.js";
 import { changesSince, remarks, saidIn } from "./remarks.js";
-import { count, counting, label, link, money, short, sumOf } from "./show.js";
+import { count, counting, label, link, minorOf, money, short, sumOf } from "./show.js";
 
 export const MAX_WHY_OF_MANY = 200;
 const MAX_TIMEOUTS_LISTED = 200;
+const MAX_NAMED = 20;
 const RESOLUTIONS_PER_CALL = 2000;
 
 /**
@@ -38,7 +39,8 @@ const SPARED = {
  * @param {"release" | "reject"} action
  */
 export function resolveAllButton(visit, file, action) {
-  const spares = action === "release" ? ", but for those with an objection and those in another case too" : "";
+  const spares =
+    action === "release" ? ", but for those with an objection and those in another case that is no false alarm" : "";
   const about = `Tells the payment switch to ${action} every transfer of this case that is still waiting, also earlier legs and those on other pages${spares}. This cannot be undone.`;
   return bulkButton(visit, action, action === "release" ? "Release all" : "Reject all", about, async () => {
     const plan = await planAll(visit, file, action);
@@ -59,15 +61,19 @@ export async function planAll(visit, file, action, closing) {
   const others = [...new Set(pages.flatMap((page) => page.other_cases))].map((id) => link("case", id, short(id, 21)));
   // A closing's question shows the case's own standing already.
   const shown = new Set(closing && saidIn(file).map(({ position }) => position));
+  const { moving, notice } = await afterApprovals(
+    waiting.filter(({ spared }) => !spared),
+    action,
+    visit,
+  );
   return {
-    stake: stake(waiting, "waiting transfer", visit),
+    stake: stake(moving, "waiting transfer", visit, waiting.length),
     isEmpty: waiting.length === 0 && pages.length === 1,
     details: [
+      notice,
       ...Object.entries(SPARED).map(([name, cause]) => {
         const spared = waiting.filter((transfer) => transfer.spared === name);
-        return (
-          spared.length > 0 && el("p", "notice", `Will go on waiting ${cause}: ${stake(spared, "transfer", visit)}.`)
-        );
+        return named(`Will go on waiting ${cause}`, spared, visit);
       }),
       ...changesSince(pages, "one of these transfers"),
       others.length > 0 && el("p", "notice", "Some are in other cases too:", ...others.flatMap((it) => [" ", it])),
@@ -119,10 +125,11 @@ export function releaseCleanButton(visit) {
     /** @type {Timeouts} */
     const clean = await json(`timeouts?late_check=clean&limit=${MAX_TIMEOUTS_LISTED}`);
     const isAll = clean.complete && clean.items.length < MAX_TIMEOUTS_LISTED;
+    const { moving, notice } = await afterApprovals(clean.items, "release", visit);
     return {
       isEmpty: isAll && clean.items.length === 0,
-      details: [],
-      stake: `${isAll ? "" : "At least "}${stake(clean.items, "clean timeout", visit, isAll ? "" : "at least ")}`,
+      details: [notice],
+      stake: `${isAll ? "" : "At least "}${stake(moving, "clean timeout", visit, clean.items.length, isAll ? "" : "at least ")}`,
       readAt: clean.read_at,
       async run(why, report) {
         for (;;) {
@@ -148,9 +155,42 @@ export function releaseCleanButton(visit) {
  * @param {{ amount: string }[]} transfers
  * @param {string} noun
  * @param {Visit} visit
+ * @param {number} among how many they are picked from
  */
-const stake = (transfers, noun, visit, hedge = "") =>
-  `${counting(transfers.length, noun)}, ${hedge}${money(sumOf(transfers.map(({ amount }) => amount)))} ${visit.me.currency} in all`;
+const stake = (transfers, noun, visit, among = transfers.length, hedge = "") =>
+  `${among > transfers.length ? `${count(transfers.length)} of ` : ""}${counting(among, noun)}, ${hedge}${money(sumOf(transfers.map(({ amount }) => amount)))} ${visit.me.currency} in all`;
+
+/**
+ * @param {string} fate
+ * @param {{ id: string, amount: string }[]} transfers
+ * @param {Visit} visit
+ */
+const named = (fate, transfers, visit) =>
+  transfers.length > 0 &&
+  el(
+    "p",
+    "notice",
+    `${fate}: ${stake(transfers, "transfer", visit)}.`,
+    ...transfers.slice(0, MAX_NAMED).flatMap(({ id }) => [" ", link("transfer", id, short(id, 21))]),
+    transfers.length > MAX_NAMED && " …",
+  );
+
+/**
+ * Those that the action moves at once, and a notice of those whose release it only asks for.
+ * @param {{ id: string, amount: string }[]} transfers
+ * @param {"release" | "reject"} action
+ * @param {Visit} visit
+ */
+async function afterApprovals(transfers, action, visit) {
+  /** @type {{ second_approval_from?: string | null }} */
+  const { second_approval_from: least } = action === "release" ? await json("rules") : {};
+  /** @param {{ amount: string }} transfer */
+  const isLarge = ({ amount }) => !!least && minorOf(amount) >= minorOf(least);
+  return {
+    moving: transfers.filter((transfer) => !isLarge(transfer)),
+    notice: named("Will be asked for, and wait for a second approval", transfers.filter(isLarge), visit),
+  };
+}
 
 /**
  * The transfers that wait, among the alerts that the page knows of, and all that was said on them and their cases.
@@ -187,7 +227,7 @@ function bulkButton(visit, action, title, about, makePlan) {
         toast(`There is nothing to ${action}.`);
       } else if (!visit.signal.aborted && location.hash === address && !document.querySelector("dialog")) {
         askWhy(
-          { title, subject: plan.stake, about, maxLength: MAX_WHY_OF_MANY, details: plan.details },
+          { title, subject: plan.stake, about, maxLength: MAX_WHY_OF_MANY, details: plan.details, topic: "all" },
           workOf(plan, action, visit.me),
           visit.reload,
         );
@@ -212,6 +252,7 @@ export function workOf(plan, action, me) {
   /** @type {Set<string>} */
   const reasons = new Set();
   let resolved = 0;
+  let hasBegun = false;
   let hasFailed = false;
   let isExact = true;
   const recount = () =>
@@ -232,6 +273,7 @@ export function workOf(plan, action, me) {
     reasons.add(why.trim());
     try {
       const rest = await plan.run(why, (more) => {
+        hasBegun = true;
         resolved += more;
         toast(`${tally()} so far.`);
       });
@@ -240,7 +282,9 @@ export function workOf(plan, action, me) {
     } catch (failure) {
       hasFailed = true;
       await recount();
-      if (isExact && !resolved) throw new Problem(0, explain(failure));
+      // A closing may be saved although nothing was resolved.
+      hasBegun ||= messageOf(failure).includes("The case itself is closed");
+      if (isExact && !resolved && !hasBegun) throw failure;
       throw new Problem(0, `Cut short: ${causeOf(failure).replace(/\.$/, "")}. ${tally()} so far.`);
     }
   };

@@ -1,7 +1,8 @@
 // A change in words, with what its ids stand for.
 import { json, Problem, pathOf } from "./api.js";
+import { differences } from "./differences.js";
 import { el } from "./dom.js";
-import { durationInWords, ruleInWords } from "./rules.js";
+import { durationInWords } from "./settings.js";
 import { chip, link, money, short, time } from "./show.js";
 
 export const ROWS = 100;
@@ -36,7 +37,7 @@ const DEEDS = {
  */
 export function describe({ kind, what }, context) {
   if (kind === "approval" && what.kind) {
-    return el("div", {}, chip("asked"), describe(/** @type {Change} */ (/** @type {unknown} */ (what)), context));
+    return el("div", {}, chip("asked"), describe(askedIn(what), context));
   }
   if (kind === "action") {
     const target = /** @type {const} */ (["transfer", "case", "account"]).find((each) => each in what) ?? "account";
@@ -56,19 +57,22 @@ export function describe({ kind, what }, context) {
   const title = `${verb} ${kind.replace("_", "-").replace("approval", "request")}`
     .trim()
     .replace(/^./, (first) => first.toUpperCase());
-  const before = kind === "rules" ? context.rules : context.present?.get(keyOf({ kind, what }));
-  const values = Object.entries(fields).map(([name, value]) =>
+  const before = context.present?.get(keyOf({ kind, what }));
+  const values =
     kind === "rules"
-      ? ruleInWords(name, /** @type {RuleValue} */ (value), context.rules?.[name], context.me)
-      : fieldInWords(kind, name, value, before),
-  );
+      ? differences(fields, context.rulesBefore(what), context.me)
+      : Object.entries(fields).map(([name, value]) => fieldInWords(kind, name, value, before));
   const origin = hasOnlyId({ kind, what }) && context.origins.get(`${what.id}`);
   return el(
     "div",
     {},
     el("b", {}, title),
     origin && (origin.kind ? describe({ kind, what: origin }, context) : el("div", "said", tokenInWords(origin))),
-    el("div", "soft said", values.filter(Boolean).join(before ? "\n" : " · ")),
+    el(
+      "div",
+      kind === "rules" ? "said" : "soft said",
+      values.filter(Boolean).join(before || kind === "rules" ? "\n" : " · "),
+    ),
   );
 }
 
@@ -143,6 +147,15 @@ const tokenInWords = ({ name, role, expires_at }) =>
 /** @param {Pick<Change, "kind" | "what">} change */
 const hasOnlyId = ({ kind, what }) => ["token", "session", "approval"].includes(kind) && !what.name && !what.kind;
 
+/** @param {Change["what"]} request */
+const askedIn = (request) => /** @type {Change} */ (/** @type {unknown} */ (request));
+
+/** @param {string} path */
+const ifFound = (path) =>
+  json(path).catch((failure) => {
+    if (!(failure instanceof Problem && failure.status === 404)) throw failure;
+  });
+
 /**
  * The rules, rows, transfers and tokens that some requests would change.
  * @param {Change[]} requests
@@ -154,33 +167,35 @@ export async function presentOf(requests, me) {
   const tokens = me.role === "admin" && requests.some(hasOnlyId) ? (await json("tokens")).items : [];
   /** @type {NonNullable<ChangeContext["present"]>} */
   const present = new Map();
-  const reads = [...new Set(requests.map(keyOf))].filter(Boolean).map((path) =>
-    json(path).then(
-      (value) => present.set(path, value),
-      (failure) => {
-        if (!(failure instanceof Problem && failure.status === 404)) throw failure;
-      },
-    ),
-  );
-  await Promise.all(reads);
-  return { me, present, rules: await json("rules"), origins: new Map(tokens.map((token) => [`${token.id}`, token])) };
+  const paths = [...new Set(requests.map(keyOf))].filter(Boolean);
+  await Promise.all(paths.map(async (path) => present.set(path, await ifFound(path))));
+  const rules = await json("rules");
+  return { me, present, rulesBefore: () => rules, origins: new Map(tokens.map((token) => [`${token.id}`, token])) };
 }
 
 /**
- * Looks back through the feed for the tokens and requests that a page of changes names only by id.
+ * Looks back through the feed for the tokens and requests that a page of changes names only by id, and reads the rules that its changes met.
  * @param {Page<Change>} first
  * @param {Me} me
  * @returns {Promise<ChangeContext>}
  */
 export async function originsOf(first, me) {
   const wanted = first.items.filter(hasOnlyId).map(({ what }) => `${what.id}`);
-  /** @type {ChangeContext["origins"]} */
-  const origins = new Map();
+  /** @type {Map<string, Change>} */
+  const found = new Map();
   for (let page = first, left = MAX_PAGES_BACK; ; left--) {
-    for (const change of page.items) if (!hasOnlyId(change)) origins.set(`${change.what.id}`, change.what);
-    if (!left || !page.items.length || wanted.every((id) => origins.has(id))) return { me, origins };
+    for (const change of page.items) if (!hasOnlyId(change)) found.set(`${change.what.id}`, change);
+    if (!left || !page.items.length || wanted.every((id) => found.has(id))) break;
     page = await changesBefore(page.next);
   }
+  const earlier = new Map();
+  const reads = [...new Set([...first.items, ...wanted.flatMap((id) => found.get(id) ?? [])])].map(async (change) => {
+    const { kind, what } = change.kind === "approval" ? askedIn(change.what) : change;
+    if (kind === "rules") earlier.set(what, await ifFound(`rules?at=${change.position - 1}`));
+  });
+  await Promise.all(reads);
+  const origins = new Map([...found].map(([id, { what }]) => [id, what]));
+  return { me, origins, rulesBefore: (what) => earlier.get(what) };
 }
 
 /**

@@ -72,6 +72,8 @@ async function draw() {
         el("h1", {}, "This page cannot be shown"),
         el("p", "error", messageOf(failure)),
         button("Try again", draw),
+        location.hash.includes("?") &&
+          el("p", {}, el("a", { href: location.hash.replace(/\?.*/, "") }, "Show it without filters")),
       ),
     ]);
   }

@@ -4,7 +4,7 @@ import { call, json, messageOf } from "./api.js";
 import { changesBefore, describe, originsOf, presentOf, ROWS } from "./changes.js";
 import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
 import { briefOn, remarks, saidIn } from "./remarks.js";
-import { RULE_TITLES } from "./rules.js";
+import { RULE_TITLES } from "./settings.js";
 import { age, count, time } from "./show.js";
 import { renamed } from "./words.js";
 
@@ -23,8 +23,15 @@ export async function approvalsPage(visit) {
     heading("Approvals", "These count only once a second name has approved them.", button("Refresh", visit.reload)),
     card(
       "",
-      page.items.length ? rows : el("div", "empty", "Nothing waits for an approval."),
-      page.items.length === ROWS && el("p", {}, el("a", { href: hrefWith(visit, "after", page.next) }, "Later ones")),
+      page.items.length
+        ? rows
+        : el("div", "empty", `Nothing ${visit.query.has("after") ? "later " : ""}waits for an approval.`),
+      el(
+        "p",
+        "row apart",
+        visit.query.has("after") && el("a", { href: "#/approvals" }, "From the oldest"),
+        page.items.length === ROWS && el("a", { href: hrefWith(visit, "after", page.next) }, "Later ones"),
+      ),
     ),
   ];
 }
@@ -40,28 +47,25 @@ function answers(request, visit) {
   /** @param {"Approve" | "Decline" | "Withdraw"} title */
   const answer = (title, className = "") =>
     button(title, () => ask(request.id, title, visit).catch((failure) => toast(messageOf(failure))), className);
-  if (request.who.toLowerCase() === visit.me.name.toLowerCase()) {
-    return el("div", "row end", el("span", "soft", "Needs a colleague"), answer("Withdraw"));
-  }
-  if (personOf(request.who) === personOf(visit.me.name)) return el("span", "soft", "Needs a colleague");
-  if (request.role === "admin" && visit.me.role !== "admin") return el("span", "soft", "Needs an admin");
-  const approve = answer("Approve", "good");
+  const isOwn = request.who.toLowerCase() === visit.me.name.toLowerCase();
+  const needs =
+    personOf(request.who) === personOf(visit.me.name)
+      ? "a colleague"
+      : request.role === "admin" && visit.me.role !== "admin" && "an admin";
+  const prospect = needs ? el("span", "soft", `Needs ${needs}`) : answer("Approve", "good");
   // If this read fails, the approval itself meets the obstacle.
   json(`approvals/${request.id}`).then(
     (/** @type {Approval} */ { obstacle }) =>
       obstacle &&
-      approve.replaceWith(el("span", "error said", `Cannot be approved, because ${renamed(obstacle, RULE_TITLES)}.`)),
+      prospect.replaceWith(el("span", "error said", `Cannot be approved, because ${renamed(obstacle, RULE_TITLES)}.`)),
     () => {},
   );
-  return el("div", "row end", approve, answer("Decline", "bad"));
+  return el("div", "row end", prospect, isOwn ? answer("Withdraw") : !needs && answer("Decline", "bad"));
 }
 
 const EFFECTS = {
   Approve: { about: "It counts at once.", done: "You approved it." },
-  Decline: {
-    about: "The request ends. A release that is declined counts against its transfer.",
-    done: "You declined it.",
-  },
+  Decline: { about: "The request ends, and nothing changes.", done: "You declined it." },
   Withdraw: { about: "The request ends, and nothing changes.", done: "You withdrew it." },
 };
 
@@ -81,9 +85,13 @@ async function ask(id, title, visit) {
       ? [el("p", "id", `From ${standing.payer} to ${standing.payee}`), ...briefOn(standing)]
       : [standing && remarks(saidIn(standing))]),
   ];
+  const isDeclinedRelease = title === "Decline" && request.what.action === "release";
+  const about = isDeclinedRelease
+    ? "The request ends. A release that is declined counts against its transfer."
+    : EFFECTS[title].about;
   if (visit.signal.aborted || document.querySelector("dialog")) return;
   askWhy(
-    { title, subject: `Asked by ${request.who}`, about: EFFECTS[title].about, maxLength: 0, details },
+    { title, subject: `Asked by ${request.who}`, about, maxLength: 0, details },
     async () => {
       await call(`approvals/${id}`, { approve: title === "Approve", seen }, { fields: RULE_TITLES });
       toast(EFFECTS[title].done);

@@ -16,6 +16,7 @@ export const DONE = {
   reject: "rejected the transfer",
   decline: "declined the request",
   withdraw: "withdrew the request",
+  lapse: "has lost the token that asked, so the request has ended",
   flag_mule: "flagged it as a mule",
   unflag_mule: "removed the mule flag",
   exempt: "exempted it",
@@ -40,11 +41,11 @@ function asActions({ position, at, who, kind, what, approval, ended_by = "", end
     what.action ??
     (kind === "outcome" ? kind : what.remove ? "unflag_mule" : what.flag === "trusted" ? "trust" : "exempt");
   const on = what.transfer ? { transfer: `${what.transfer}` } : { account: `${what.account ?? what.subject}` };
-  const end = { declined: "decline", withdrawn: "withdraw" }[approval];
+  const end = { declined: "decline", withdrawn: "withdraw", revoked: "lapse" }[approval];
   return [
     { position, at, by: who, action: `ask_${wish}`, why: `${what.why ?? ""}`, counts: true, ...on },
     // Where its transfer has the answer on record, that lies just below.
-    ...(end ? [{ position: ended_position - 1, by: ended_by, action: end, why: "", counts: true, ...on }] : []),
+    ...(end ? [{ position: ended_position - 1, by: ended_by || who, action: end, why: "", counts: true, ...on }] : []),
   ];
 }
 
@@ -65,7 +66,9 @@ export function saidIn(...files) {
   const unlisted = files
     .filter((file) => file.related_complete === false)
     .map(() => ({ position: 0, by: "People", action: "unlisted", why: "", counts: true }));
-  const distinct = new Map([...asked, ...done, ...unlisted].map((entry) => [`${entry.position} ${entry.action}`, entry]));
+  const distinct = new Map(
+    [...asked, ...done, ...unlisted].map((entry) => [`${entry.position} ${entry.action}`, entry]),
+  );
   return [...distinct.values()].sort((one, other) => other.position - one.position);
 }
 

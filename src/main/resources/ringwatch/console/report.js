@@ -3,7 +3,7 @@ import { json, longJson, messageOf } from "./api.js";
 import { bankField, card, el, heading, hrefWith, table, tile } from "./dom.js";
 import { age, chip, count, counting, money, time } from "./show.js";
 
-/** @typedef {Record<"confirmed" | "false_alarm" | "open", number> & Record<"held" | "released" | "rejected" | "waiting", string>} Line */
+/** @typedef {Record<"confirmed" | "false_alarm" | "open", number> & Record<"held" | "released" | "rejected" | "ended_by_outcome" | "waiting", string>} Line */
 /** @typedef {{ from: string, to: string, total: Line, by_reason: (Line & { reason: string })[], by_bank: (Line & { bank: string | null })[] }} Report */
 
 /** A report that takes longer says so meanwhile. */
@@ -67,6 +67,7 @@ function figures(report, visit, form) {
     [`Stopped (${currency})#`]: (line) => el("b", {}, money(line.held)),
     "Released#": (line) => money(line.released),
     "Rejected#": (line) => money(line.rejected),
+    "Ended by an outcome#": (line) => money(line.ended_by_outcome),
     "Waiting#": (line) => money(line.waiting),
   };
   return [

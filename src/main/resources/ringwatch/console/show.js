@@ -94,14 +94,14 @@ export const hasMovedUnreleased = (transfer) =>
 
 /**
  * The API gives all amounts with the same number of decimals.
- * @param {string[]} amounts
+ * @param {string} amount
  */
+export const minorOf = (amount) => BigInt(amount.replace(".", ""));
+
+/** @param {string[]} amounts */
 export function sumOf(amounts) {
   const decimals = amounts[0]?.split(".")[1]?.length ?? 0;
-  const digits = `${amounts.reduce((sum, amount) => sum + BigInt(amount.replace(".", "")), 0n)}`.padStart(
-    decimals + 1,
-    "0",
-  );
+  const digits = `${amounts.reduce((sum, amount) => sum + minorOf(amount), 0n)}`.padStart(decimals + 1, "0");
   return decimals ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits;
 }
 

@@ -182,7 +182,7 @@ function elementsOf(trace, columns, legs) {
       };
     }),
   );
-  const first = trace.waiting.some(({ id }) => id === trace.id) ? "not paid" : money(trace.amount);
+  const first = +trace.traced ? money(trace.traced) : trace.waiting.length ? "not paid" : "undone";
   const labelled = legs.map((leg) => ({ ...leg, label: money(leg.traced) }));
   const arrows = [{ ...trace, label: first }, ...labelled].map(({ payer, payee, label }) => ({
     data: { source: payer, target: payee, label },
@@ -194,7 +194,7 @@ function elementsOf(trace, columns, legs) {
 const waitingCard = (waiting) =>
   card(
     firstOf("Held or in review, and not paid", waiting.length),
-    el("p", "soft", "This money still counts as resting with its payers."),
+    el("p", "soft", "These have moved nothing. Their payers still have that money, unless later payments took it on."),
     legTable(waiting, "At stake#"),
   );
 

@@ -37,14 +37,15 @@ type RuleValue = string | number | boolean | null | string[] | { [name: string]:
 /** What requests would replace, and the tokens and requests that changes name by id. */
 type ChangeContext = {
   me: Me;
-  rules?: Record<string, RuleValue>;
-  present?: Map<string, Change["what"]>;
+  rulesBefore(what: Change["what"]): Record<string, RuleValue> | undefined;
+  present?: Map<string, Change["what"] | undefined>;
   origins: Map<string, Change["what"]>;
 };
 
 type Payment = Pick<Transfer, "id" | "payer" | "payee" | "amount" | "time">;
 
 interface Trace extends Payment {
+  traced: string;
   legs: (Payment & { traced: string })[];
   waiting: Trace["legs"];
   resting: { account: string; amount: string; ended?: string }[];
@@ -112,7 +113,7 @@ interface ChangedSince {
 
 interface Preview extends Said, ChangedSince {
   other_cases: string[];
-  items: { position: number; amount: string; spared: string | null }[];
+  items: { id: string; position: number; amount: string; spared: string | null }[];
   seen: Seen;
   read_at: number;
   next: string | null;

@@ -10,6 +10,9 @@ const FIELDS = {
   id: "The id",
   amount: "The value",
   min_amount: "The value",
+  bank: "The paying bank",
+  from: "“From”",
+  to: "“Before”",
 };
 
 /** @param {string} text */
@@ -21,12 +24,19 @@ export const sentence = (text) => text.replace(/^./, (first) => first.toUpperCas
  * @param {Record<string, string>} [fields] what the page calls the fields that it sent
  */
 export function plainly(detail, fields = FIELDS) {
-  const [, field = "", rest = detail] = /^([a-z_]+(?:, [a-z_]+)*|Authorization): (.*)/s.exec(detail) ?? [];
+  const field =
+    Object.keys(fields).find((name) => detail.startsWith(`${name}: `)) ??
+    /^([a-z_]+(?:, [a-z_]+)*|Authorization): /.exec(detail)?.[1] ??
+    "";
+  const rest = detail.slice(field ? field.length + 2 : 0);
   const [, accepted] = /^(?:got .*|missing), expected (.*)/s.exec(rest) ?? [];
-  const titles = field.split(", ").map((name) => fields[name]);
+  const titles = fields[field] ? [] : field.split(", ").map((name) => fields[name]);
   if (accepted && titles.length > 1)
     return `Of “${titles.join("” and “")}”, ${accepted.replace(" to be ", " must be ")}.`;
-  if (accepted) return fields[field] ? `${fields[field]} must be ${accepted}.` : "This address is not a valid one.";
+  if (accepted)
+    return fields[field]
+      ? `${fields[field].replace(/.*, from$/, "“$&”")} must be ${accepted}.`
+      : "This address is not a valid one.";
   const cause = renamed(rest, fields);
   return ["action", "approve", "seen"].includes(field) ? cause.replace(/^refused, because /, "") : sentence(cause);
 }

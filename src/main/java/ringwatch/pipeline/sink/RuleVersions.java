@@ -34,6 +34,16 @@ public final class RuleVersions {
         return of(facts, version).filter(Rules::graded);
     }
 
+    /** The last that is on record through a position. */
+    public static Optional<Rules> lastThrough(Facts facts, long position) {
+        long[] last = {0};
+        facts.scanNumbers(SHARD, Table.RULES, FactKey.NONE, 0, position, (key, _) -> {
+            last[0] = FactKey.number(key);
+            return true;
+        });
+        return of(facts, last[0]);
+    }
+
     /** Nothing for a version that was replaced before format 4, and perhaps for the one in force. */
     public static Optional<Rules> of(Facts facts, long version) {
         return Optional.ofNullable(facts.get(SHARD, Table.RULES, FactKey.of(version)))

@@ -60,7 +60,7 @@ record BankResolution(Service service, Actions actions) implements Routes.Handle
             // Only a timeout's row does not say what its findings lead to.
             long version = row.timedOut() && wish.verb() == Action.Verb.RELEASE ? row.rulesVersion() : rules.version();
             return call.read(
-                            service.casework().oversight().rules(version, rules),
+                            service.casework().oversight().rules(version, false, rules),
                             BankResolution::leftToTheHub,
                             ofRow -> ResolutionRules.forBank(rules, ofRow, mayResolve, wish, standing)
                                     .orElseThrow(BankResolution::leftToTheHub))

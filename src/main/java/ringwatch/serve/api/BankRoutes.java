@@ -30,7 +30,7 @@ final class BankRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add("GET", "/v1/waiting", Access.ANY_TOKEN, this::waiting);
+        routes.add("GET", "/v1/waiting", Access.ANY_TOKEN, NamedBanks.filtered(service, this::waiting));
         routes.add(
                 "GET",
                 "/v1/account-alerts",

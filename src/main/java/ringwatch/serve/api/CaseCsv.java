@@ -18,13 +18,14 @@ import ringwatch.base.input.Amounts;
 import ringwatch.base.input.Times;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.PaymentOutcome;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.History;
 import ringwatch.serve.casework.Sentence;
 import ringwatch.serve.casework.StrengthSentence;
 import ringwatch.serve.casework.TransferFile;
 
-/** A case as one table: a row for each action on it, each alert and its strength, each leg, and each action on one of those transfers. */
+/** A case as one table: a row for each action on it, each alert and its strength, each leg, each action on and outcome of one of those transfers, and each action on its accounts. */
 final class CaseCsv {
     private static final List<String> COLUMNS = List.of(
             "case",
@@ -61,11 +62,14 @@ final class CaseCsv {
     }
 
     /** Only the first page has the header and the case's own rows, so that pages can be joined as they are. */
-    static byte[] of(CaseFile file, Currency currency, boolean isFirstPage) {
+    static byte[] of(CaseFile file, List<History.Entry> related, Currency currency, boolean isFirstPage) {
         var table = new CaseCsv(file, currency);
         if (isFirstPage) {
             table.add("case").put("kind", CaseViews.status(file.state().outcome()));
             file.state().history().entries().forEach(table::addAction);
+            related.stream()
+                    .filter(entry -> entry.action().target() == Action.Target.ACCOUNT)
+                    .forEach(table::addAction);
         }
         file.exhibits().forEach(table::addExhibit);
         var text = new StringWriter();
@@ -106,10 +110,23 @@ final class CaseCsv {
                         StrengthSentence.of(exhibit, currency)));
         exhibit.legs().forEach(leg -> addTransfer("leg", alert, leg));
         alert.evidence().links().forEach(link -> add("link").putAll(Map.of("alert", alert.id(), "text", link)));
-        exhibit.transfers()
-                .filter(transfer -> told.add(transfer.position()))
-                .flatMap(transfer -> transfer.history().entries().stream())
-                .forEach(this::addAction);
+        exhibit.transfers().filter(transfer -> told.add(transfer.position())).forEach(transfer -> {
+            transfer.history().entries().forEach(this::addAction);
+            transfer.outcomes().entries().forEach(each -> addOutcome(each.outcome()));
+        });
+    }
+
+    private void addOutcome(PaymentOutcome outcome) {
+        var row = add("outcome");
+        row.put("kind", Choices.label(outcome.kind()));
+        row.put("transfer", asName(outcome.transfer()));
+        if (!outcome.returnId().isEmpty()) {
+            row.put("amount", Amounts.format(outcome.amountMinor(), currency));
+            row.put("currency", currency.getCurrencyCode());
+        }
+        row.put("time", Times.format(outcome.atMicros()));
+        row.put("by", outcome.by());
+        row.put("text", outcome.reason());
     }
 
     private Map<String, String> addTransfer(String record, Alert alert, TransferFile leg) {
@@ -132,8 +149,9 @@ final class CaseCsv {
 
     private void addAction(History.Entry entry) {
         var action = entry.action();
+        var on = action.target() == Action.Target.ACCOUNT ? "On account " + action.subject() + ": " : "";
         addDeed(entry.counts() ? "action" : "refused_action", action, action.by())
-                .put("text", action.explanation());
+                .put("text", on + action.explanation());
         if (!action.approvedBy().isEmpty()) {
             addDeed("approval", action, action.approvedBy());
         }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.Lineage;
@@ -16,6 +17,7 @@ import ringwatch.base.model.Reason;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.CaseFile;
 import ringwatch.serve.casework.CaseQueue;
+import ringwatch.serve.casework.CaseStanding;
 import ringwatch.serve.casework.FirstWaiting;
 import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.Rank;
@@ -51,14 +53,18 @@ final class CaseRoutes {
                         (after, limit) -> service.casework()
                                 .withTransfers(service.results().decisions(after, limit)),
                         views::decided));
-        routes.add("GET", "/v1/queue", Access.ANALYST, this::queue);
-        routes.add("GET", "/v1/timeouts", Access.ANALYST, this::timeouts);
-        routes.add("GET", "/v1/cases/{id}/file", Access.ANALYST, this::caseFileWithStanding);
+        routes.add("GET", "/v1/queue", Access.ANALYST, NamedBanks.filtered(service, this::queue));
+        routes.add("GET", "/v1/timeouts", Access.ANALYST, NamedBanks.filtered(service, this::timeouts));
+        routes.add(
+                "GET",
+                "/v1/cases/{id}/file",
+                Access.ANALYST,
+                call -> withStanding(call, (file, standing) -> Reply.ok(views.caseFile(call, file, standing))));
         routes.add(
                 "GET",
                 "/v1/cases/{id}/file.csv",
                 Access.ANALYST,
-                call -> caseFile(call).thenApply(file -> csv(call, file)));
+                call -> withStanding(call, (file, standing) -> csv(call, file, standing)));
         routes.add("GET", "/v1/cases/{id}/transfers", Access.ANALYST, new BulkPreview(service, currency)::ofCase);
         routes.add("GET", "/v1/transfers/{id}/file", Access.ANALYST, this::transferFile);
     }
@@ -130,17 +136,19 @@ final class CaseRoutes {
     }
 
     /** The file is read first, so its view vouches for nothing that the standing lacks. */
-    private CompletionStage<Reply> caseFileWithStanding(Call call) {
+    private CompletionStage<Reply> withStanding(Call call, BiFunction<CaseFile, CaseStanding, Reply> reply) {
         var id = call.parameter("id");
         return caseFile(call)
                 .thenCompose(file -> call.read(
                         service.casework().caseStanding(id),
                         () -> missing("case", id),
-                        standing -> Reply.ok(views.caseFile(call, file, standing))));
+                        standing -> reply.apply(file, standing)));
     }
 
-    private Reply csv(Call call, CaseFile file) {
-        var csv = Reply.ok("text/csv; charset=utf-8", CaseCsv.of(file, currency, Paging.after(call) == 0));
+    private Reply csv(Call call, CaseFile file, CaseStanding standing) {
+        var csv = Reply.ok(
+                "text/csv; charset=utf-8",
+                CaseCsv.of(file, standing.around().actions(), currency, Paging.after(call) == 0));
         return file.next() == 0 ? csv : csv.with(Map.of("ringwatch-next", Long.toString(file.next())));
     }
 

@@ -42,6 +42,21 @@ final class NamedBanks {
         throw new Problem(403, BANK_HEADER + ": only a token of the role switch may act as another");
     }
 
+    /** For a call that takes {@code ?bank=}. A misspelt name would read as a bank with nothing to show. */
+    static Routes.Handler filtered(Service service, Routes.Handler handler) {
+        return call -> call.caller().role().isStaff() && !call.bank().isEmpty()
+                ? call.read(service.banks(), known -> require("bank", call.bank(), known))
+                        .thenCompose(_ -> handler.handle(call))
+                : handler.handle(call);
+    }
+
+    static String require(String field, String bank, List<String> known) {
+        if (!known.contains(bank)) {
+            throw new BadInput(field, bank, "the name of a bank that has had a token");
+        }
+        return bank;
+    }
+
     boolean isKnown(String bank) {
         return known.contains(bank);
     }

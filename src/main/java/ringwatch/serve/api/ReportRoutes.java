@@ -41,8 +41,8 @@ final class ReportRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add("GET", "/v1/report", Access.ANALYST, this::report);
-        routes.add("GET", "/v1/waiting/total", Access.ANY_TOKEN, this::total);
+        routes.add("GET", "/v1/report", Access.ANALYST, NamedBanks.filtered(service, this::report));
+        routes.add("GET", "/v1/waiting/total", Access.ANY_TOKEN, NamedBanks.filtered(service, this::total));
     }
 
     private CompletionStage<Reply> total(Call call) {
@@ -73,7 +73,7 @@ final class ReportRoutes {
         long to = time(call, "to", service.nowMicros() + TimeUnit.MINUTES.toMicros(1));
         long from = time(call, "from", Math.max(0, Math.min(to, service.nowMicros()) - USUAL_SPAN_MICROS));
         if (from > to) {
-            throw new BadInput("from", Times.format(from), "a time that is not after to");
+            throw new BadInput("from", Times.format(from), "a time that is not after the report's end");
         }
         var scope = new Census.Scope(call.bank(), from, to, false);
         var all = new Sums();
@@ -163,6 +163,7 @@ final class ReportRoutes {
             for (var fate : List.of(Fate.RELEASED, Fate.REJECTED, Fate.WAITING)) {
                 json.writeStringProperty(Choices.label(fate), value(fate));
             }
+            json.writeStringProperty("ended_by_outcome", value(Fate.TOLD));
         }
     }
 }

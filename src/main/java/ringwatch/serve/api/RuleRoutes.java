@@ -36,7 +36,8 @@ final class RuleRoutes {
     }
 
     private CompletionStage<Reply> show(Call call) {
-        long version = CaseRoutes.number("version", call.query("version"), -1);
+        long at = CaseRoutes.number("at", call.query("at"), -1);
+        long version = CaseRoutes.number("version", call.query("version"), at);
         if (version < 0) {
             return call.read(service.isExpiryPaused(), isPaused -> isPaused)
                     .thenCompose(isPaused -> call.read(
@@ -51,7 +52,7 @@ final class RuleRoutes {
         }
         return call.read(service.results().policy(), Policy::rules)
                 .thenCompose(inForce -> call.read(
-                        service.casework().oversight().rules(version, inForce),
+                        service.casework().oversight().rules(version, version == at, inForce),
                         () -> new Problem(404, "version: no rules are on record as version " + version),
                         rules -> Reply.ok(view(rules))));
     }
@@ -70,11 +71,7 @@ final class RuleRoutes {
             return CompletableFuture.completedFuture(true);
         }
         return call.read(service.banks(), known -> {
-            for (var bank : named) {
-                if (!known.contains(bank.name())) {
-                    throw new BadInput("banks", bank.name(), "the name of a bank that has had a token");
-                }
-            }
+            named.forEach(bank -> NamedBanks.require("banks", bank.name(), known));
             return true;
         });
     }

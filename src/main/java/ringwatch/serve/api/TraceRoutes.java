@@ -12,6 +12,7 @@ import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.serve.Service;
 import ringwatch.serve.casework.Trace;
+import ringwatch.serve.casework.TransferFile;
 
 /** Where a transfer's money went. */
 final class TraceRoutes {
@@ -48,12 +49,13 @@ final class TraceRoutes {
                                 .orElseThrow(() -> CaseRoutes.missing("transfer", id)))
                 .thenCompose(origin -> call.read(
                         service.casework().trace(origin, (int) hops, withinMicros),
-                        trace -> Reply.ok(view(origin.transfer(), trace))));
+                        trace -> Reply.ok(view(origin, trace))));
     }
 
-    private Json.Members view(Transfer origin, Trace trace) {
+    private Json.Members view(TransferFile origin, Trace trace) {
         return json -> {
-            payment(origin).write(json);
+            payment(origin.transfer()).write(json);
+            json.writeStringProperty("traced", Amounts.format(origin.keptMinor(), currency));
             Json.objects(json, "legs", trace.legs(), this::leg);
             Json.objects(json, "waiting", trace.waiting(), this::leg);
             Json.objects(json, "resting", trace.resting(), rest -> _ -> {

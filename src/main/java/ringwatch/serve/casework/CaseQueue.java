@@ -1,5 +1,6 @@
 package ringwatch.serve.casework;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -64,7 +65,7 @@ public final class CaseQueue {
         }
 
         boolean isOfBank(Alert alert) {
-            return bank.isEmpty() || bank.equals(Indexes.bankOf(alert.transfer()));
+            return CaseQueue.isOfBank(alert, bank);
         }
 
         boolean goesByAlerts() {
@@ -88,7 +89,12 @@ public final class CaseQueue {
     record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
 
     @WireId(701)
-    record RowOf(String caseId, long number, boolean orLarger, long through) implements Question.Query<Row> {}
+    record RowOf(
+            String caseId,
+            long number,
+            boolean orLarger,
+            long through,
+            @Since(7) String bank) implements Question.Query<Row> {}
 
     @WireId(751)
     record Belongs(String caseId, Filter filter, Rank start, long through) implements Question.Query<Boolean> {}
@@ -117,15 +123,31 @@ public final class CaseQueue {
         passedAlerts.of(AlertSink.shardOf(archive.keys, caseId)).onChanged(caseId);
     }
 
+    private static boolean isOfBank(Alert alert, String bank) {
+        return bank.isEmpty() || bank.equals(Indexes.bankOf(alert.transfer()));
+    }
+
+    /** A case can be in a view for another bank's alert. It is then shown with the next of the bank that was asked for, or else its first. */
     private Row row(int shard, RowOf ask) {
-        var alert = archive.alert(shard, ask.caseId, ask.number);
-        if (ask.orLarger) {
-            for (long number : archive.alertNumbers(shard, ask.caseId, ask.number, ask.through, CaseState.MAX_COUNT)) {
-                var later = archive.alert(shard, ask.caseId, number);
-                alert = later.amountMinor() > alert.amountMinor() ? later : alert;
-            }
-        }
-        return new Row(CaseState.read(archive, shard, ask.caseId, ask.through), alert);
+        var listed = archive.alert(shard, ask.caseId, ask.number);
+        var candidates = Stream.concat(
+                        Stream.of(listed),
+                        ask.orLarger || !isOfBank(listed, ask.bank)
+                                ? alerts(shard, ask.caseId, ask.number, ask.through, CaseState.MAX_COUNT)
+                                : Stream.of())
+                .filter(alert -> isOfBank(alert, ask.bank));
+        var shown = (ask.orLarger
+                        ? candidates.max(Comparator.comparingLong(Alert::amountMinor))
+                        : candidates.findFirst())
+                .or(() -> alerts(shard, ask.caseId, 0, ask.through, MAX_ALERTS_READ)
+                        .filter(alert -> isOfBank(alert, ask.bank))
+                        .findFirst());
+        return new Row(CaseState.read(archive, shard, ask.caseId, ask.through), shown.orElse(listed));
+    }
+
+    private Stream<Alert> alerts(int shard, String caseId, long after, long through, int most) {
+        return archive.alertNumbers(shard, caseId, after, through, most).stream()
+                .map(number -> archive.alert(shard, caseId, number));
     }
 
     /** A case has many entries in an index, so one from a page's start on may be of a case that an earlier page had. */
@@ -133,8 +155,7 @@ public final class CaseQueue {
         var filter = ask.filter;
         var history = archive.history(Action.Target.CASE, Name.of(ask.caseId));
         Function<Long, Stream<Alert>> alertsAbove =
-                after -> archive.alertNumbers(shard, ask.caseId, after, ask.through, MAX_ALERTS_READ).stream()
-                        .map(number -> archive.alert(shard, ask.caseId, number));
+                after -> alerts(shard, ask.caseId, after, ask.through, MAX_ALERTS_READ);
         if (filter.goesByAlerts()) {
             long closed = CaseState.closedThrough(archive, shard, ask.caseId, history, ask.through);
             return alertsAbove
@@ -178,7 +199,7 @@ public final class CaseQueue {
                     reads.<Hit, Row>askAll(
                             listed.items(),
                             hit -> AlertSink.shardOf(archive.keys, hit.caseId),
-                            hit -> new RowOf(hit.caseId, hit.number, byLargest, through),
+                            hit -> new RowOf(hit.caseId, hit.number, byLargest, through, filter.bank),
                             rows -> done.accept(
                                     search.isComplete()
                                             ? new Listing<>(rows, listed.complete(), listed.next())

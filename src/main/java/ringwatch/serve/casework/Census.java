@@ -17,6 +17,7 @@ import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.pipeline.sink.AlertSink;
 import ringwatch.pipeline.sink.Indexes;
+import ringwatch.pipeline.sink.Movement;
 import ringwatch.pipeline.sink.RowSink;
 import ringwatch.serve.casework.StopLists.Source;
 import ringwatch.serve.query.Inquiries;
@@ -42,7 +43,7 @@ public final class Census {
         RELEASED,
         REJECTED,
         WAITING,
-        /** Its bank has told an outcome, and nobody resolved it here. */
+        /** Its bank has told an outcome, and nobody resolved it here, or it has settled although it was rejected here. */
         TOLD
     }
 
@@ -152,6 +153,7 @@ public final class Census {
         return file.history()
                 .resolution()
                 .map(entry -> entry.action().verb() == Action.Verb.RELEASE ? Fate.RELEASED : Fate.REJECTED)
+                .filter(fate -> fate == Fate.RELEASED || file.movement() != Movement.PAID)
                 .orElse(file.isWaiting() ? Fate.WAITING : Fate.TOLD);
     }
 

@@ -12,6 +12,7 @@ import ringwatch.base.model.Keys;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.SignedChange;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.ledger.Approvals;
 import ringwatch.cluster.reads.Answers;
@@ -46,7 +47,7 @@ public final class Oversight {
     record Last(long through, int wanted) implements Question.Query<Hits> {}
 
     @WireId(741)
-    record RulesOf(long version) implements Question.Query<MaybeRules> {}
+    record RulesOf(long version, @Since(7) boolean orEarlier) implements Question.Query<MaybeRules> {}
 
     record MaybeRules(@Nullable Rules rules) {}
 
@@ -97,8 +98,10 @@ public final class Oversight {
         answers.serve(
                 RulesOf.class,
                 MaybeRules.class,
-                (_, ask) -> new MaybeRules(
-                        RuleVersions.of(archive.facts, ask.version).orElse(null)));
+                (_, ask) -> new MaybeRules((ask.orEarlier
+                                ? RuleVersions.lastThrough(archive.facts, ask.version)
+                                : RuleVersions.of(archive.facts, ask.version))
+                        .orElse(null)));
     }
 
     /** The cursor is a position. */
@@ -168,13 +171,13 @@ public final class Oversight {
     }
 
     /** Takes those in force, as just read. A first version that is not on record is that of a cluster from before format 4. */
-    public CompletableFuture<Read<Rules>> rules(long version, Rules inForce) {
-        if (version == inForce.version()) {
+    public CompletableFuture<Read<Rules>> rules(long version, boolean orEarlier, Rules inForce) {
+        if (version == inForce.version() || (orEarlier && version > inForce.version())) {
             return CompletableFuture.completedFuture(new Read.Found<>(inForce));
         }
         return inquiries.ofShards((_, reads, done) -> reads.ask(
                 RuleVersions.SHARD,
-                new RulesOf(version),
+                new RulesOf(version, orEarlier),
                 found -> done.accept(Read.of(Optional.ofNullable(found.rules)
                         .or(() -> Optional.of(Rules.DEFAULT).filter(_ -> version == 0))))));
     }

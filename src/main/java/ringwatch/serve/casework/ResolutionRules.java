@@ -164,8 +164,9 @@ public final class ResolutionRules {
         } else if (!file.isWaiting()) {
             return new Ruling.Spared(Cause.NOT_WAITING);
         }
-        boolean isElsewhere =
-                file.unwatchedFindings().stream().anyMatch(own -> !own.caseId().equals(caseId));
+        boolean isElsewhere = file.unwatchedFindings().stream()
+                .map(Indexes.Finding::caseId)
+                .anyMatch(id -> !id.equals(caseId) && !(pays && isFalseAlarm(id, standing)));
         if (isElsewhere && (pays || !file.hasAlertIn(caseId))) {
             return new Ruling.Spared(Cause.IN_OTHER_CASES);
         }
@@ -184,6 +185,13 @@ public final class ResolutionRules {
         return pays && ruling instanceof Ruling.Allowed && standing.wasClearedAfter(view.statedPosition(), caseId)
                 ? new Ruling.Spared(Cause.CHANGED_SINCE)
                 : ruling;
+    }
+
+    private static boolean isFalseAlarm(String caseId, Standing standing) {
+        return standing.cases().stream()
+                .map(Standing.InCase::status)
+                .anyMatch(status ->
+                        status.id().equals(caseId) && status.outcome().equals(Optional.of(Action.Verb.FALSE_ALARM)));
     }
 
     /** The confirmation that leaves nothing to release among a case's alerts through a number. */

@@ -112,7 +112,7 @@ public record TransferFile(
     }
 
     /** How much of it is with its payee. */
-    long keptMinor() {
+    public long keptMinor() {
         return movement() == Movement.PAID ? transfer().amountMinor() - returnedMinor() : 0;
     }
 

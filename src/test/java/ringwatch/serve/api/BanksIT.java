@@ -252,7 +252,7 @@ class BanksIT extends CaseworkStory {
         act(mid, "m2", "release").ok();
 
         var line =
-                "'confirmed':1,'false_alarm':1,'open':2,'held':'123.40','released':'20.00','rejected':'100.00','waiting':'3.40'}";
+                "'confirmed':1,'false_alarm':1,'open':2,'held':'123.40','released':'20.00','rejected':'100.00','waiting':'3.40','ended_by_outcome':'0.00'}";
         assertThat(ana.get("/v1/report").ok().get("by_bank")).contains(tree("{'bank':'mid'," + line));
         assertThat(ana.get("/v1/report?bank=mid&from=2020-01-01").ok().get("by_reason"))
                 .containsExactly(tree("{'reason':'mule'," + line));

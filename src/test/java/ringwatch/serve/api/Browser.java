@@ -209,6 +209,15 @@ final class Browser implements AutoCloseable {
                 return graph.edges().filter(edge => graph.nodes().some(node => covers(node.boundingBox(), edge.midpoint()))).map(edge => edge.data('label'));""");
     }
 
+    /** The labels of the arrows that another arrow's label covers in part. */
+    List<?> coveredLabels() {
+        return (List<?>) driver.executeScript("""
+                const edges = document.querySelector('.graph')._cyreg.cy.edges();
+                const place = (edge) => [edge.midpoint().x + edge.numericStyle('text-margin-x'), edge.midpoint().y + edge.numericStyle('text-margin-y')];
+                const covers = ([x, y], [otherX, otherY]) => Math.abs(x - otherX) < 45 && Math.abs(y - otherY) < 12;
+                return edges.filter(edge => edges.some(other => other.id() !== edge.id() && covers(place(edge), place(other)))).map(edge => edge.data('label'));""");
+    }
+
     void clickInGraph(String label) {
         seesInGraph(label);
         var graph = read(".graph", found -> found);
@@ -263,12 +272,20 @@ final class Browser implements AutoCloseable {
 
     void asPhone(boolean on) {
         if (on) {
-            driver.executeCdpCommand(
-                    "Emulation.setDeviceMetricsOverride",
-                    Map.of("width", 390, "height", 1200, "deviceScaleFactor", 1, "mobile", false));
+            narrowTo(390);
         } else {
             driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
         }
+    }
+
+    void narrowTo(int width) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", 1200, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    int heightOf(String selector) {
+        return read(selector, found -> found.getSize().height);
     }
 
     boolean scrollsSideways() {

@@ -38,7 +38,50 @@ class ConsolePassingIT extends ConsoleStory {
         browser.seesInGraph("SOURCE");
         picture("aRelay");
         browser.enter("[type=search]", "r2");
-        browser.sees("Weak, because the account had received as much before, within 90 days, or the money did not go");
+        browser.sees(
+                "Weak, because the account had received as much, or very often, between 90 days and 3 days before this transfer");
+    }
+
+    @Test
+    void aLoanThatIsPaidBackAndSpentIsARelayOfWhatCameBack() throws Exception {
+        admin.submit(timed("l1", "LENDER", "AL", "3000", "09:00")).ok();
+        admin.submit(timed("l2", "AL", "LENDER", "3000", "10:00")).ok();
+        admin.submit(timed("l3", "LENDER", "SHOP", "2900", "13:00")).ok();
+
+        openCase(caseOf("l3"));
+
+        browser.sees(
+                "LENDER received 3,000 EUR from 1 payer, and passed 2,900 EUR on to 1 payee in 3 hours.",
+                "received more than it had between 90 days and 3 days before this transfer",
+                "its largest payer had just received unusual sums too");
+        browser.seesInGraph("3,000.00");
+        assertThat(browser.coveredLabels()).isEmpty();
+    }
+
+    @Test
+    void aGatheringsEarlierPaymentIsNotCountedAsPassedOn() throws Exception {
+        collect("G", 2, "2500");
+        admin.submit(timed("e1", "EARLY", "G", "2000", "01:00")).ok();
+        admin.submit(timed("e2", "EMPLOYER", "EARLY", "3200", "15:00")).ok();
+        admin.submit(timed("e3", "EARLY", "G", "3100", "16:00")).ok();
+
+        openCase(caseOf("e3"));
+
+        browser.sees("EARLY received 3,200 EUR from 1 payer, and passed 3,100 EUR on to 1 payee in 60 minutes.");
+    }
+
+    @Test
+    void arrowsThatCrossKeepTheirAmountsApart() throws Exception {
+        admin.submit(timed("x0", "X-OTHER", "X-SINK", "2500", "08:00")).ok();
+        admin.submit(timed("x1", "X-THIRD", "X-SINK", "2600", "08:30")).ok();
+        admin.submit(timed("x2", "X-SOURCE", "X", "4000", "09:00")).ok();
+        admin.submit(timed("x3", "X", "X-SHOP", "700", "10:00")).ok();
+        admin.submit(timed("x4", "X", "X-SINK", "3000", "11:00")).ok();
+
+        openCase(caseOf("x4"));
+
+        browser.seesInGraph("700.00", "2,500.00", "2,600.00", "3,000.00");
+        assertThat(browser.coveredLabels()).isEmpty();
     }
 
     @Test
