@@ -43,6 +43,10 @@ final class RememberedFiles {
             return new File(chunks, position, trail);
         }
 
+        private boolean isOpen() {
+            return trail != null && trail.isOpen();
+        }
+
         private long lastUse() {
             return trail == null ? savedThrough : Math.max(savedThrough, trail.began());
         }
@@ -90,9 +94,7 @@ final class RememberedFiles {
     }
 
     Optional<String> withOpenTrail() {
-        return files.keySet().stream()
-                .filter(digest -> of(digest).trail instanceof ImportTrail trail && trail.isOpen())
-                .findFirst();
+        return files.keySet().stream().filter(digest -> of(digest).isOpen()).findFirst();
     }
 
     void change(String digest, UnaryOperator<File> change) {
@@ -102,7 +104,8 @@ final class RememberedFiles {
             charge(before, -1);
         }
         charge(after, 1);
-        if (after.trail != null && dialects.get(after.dialect()) instanceof Dialect shared) {
+        var shared = dialects.get(after.dialect());
+        if (after.trail != null && shared != null) {
             after = after.with(after.trail.in(shared.text));
         }
         files.put(digest, after);
@@ -136,7 +139,8 @@ final class RememberedFiles {
             if (!file.chunks.isEmpty() || file.savedThrough > 0) {
                 seen.add(new SeenFile(digest, file.chunks.toLongArray(), file.savedThrough));
             }
-            if (file.trail != null && sharesDialects && file.dialect() instanceof String dialect) {
+            var dialect = file.dialect();
+            if (file.trail != null && sharesDialects && dialect != null) {
                 numbers.putIfAbsent(dialect, numbers.size() + 1);
                 trails.add(new FileTrail(digest, file.trail.in(null), numbers.getInt(dialect)));
             } else if (file.trail != null) {
@@ -149,7 +153,8 @@ final class RememberedFiles {
     private void charge(File file, int times) {
         bytes += times * file.bytes();
         bytesUntilFormat7 += times * file.bytesUntilFormat7();
-        if (file.dialect() instanceof String text) {
+        var text = file.dialect();
+        if (text != null) {
             var before = dialects.getOrDefault(text, new Dialect(text, 0));
             int sharers = before.files + times;
             bytes += (long) (Integer.signum(sharers) - Integer.signum(before.files)) * text.length();
