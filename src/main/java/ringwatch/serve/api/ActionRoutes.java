@@ -108,6 +108,9 @@ final class ActionRoutes {
         if (action.verb() == Action.Verb.NOTE || history.originalOf(action).isPresent()) {
             return new Actions.Attempt(action, Precondition.NONE);
         }
+        standing.reportLeftOpenBy(action).ifPresent(transfer -> {
+            throw Actions.refusal("the transfer " + transfer + " has been reported since");
+        });
         // Who works on a case lets no money go, so a row of a queue shows enough for that.
         boolean isVerdict = action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
         Actions.refuseIfMissed(
@@ -115,9 +118,6 @@ final class ActionRoutes {
                 isVerdict ? standing.bearings(action.verb()) : standing.state().bearings(),
                 action.verb());
         Actions.refuse(history.unseenChange(action, seen.changesThrough(call)));
-        standing.reportLeftOpenBy(action).ifPresent(transfer -> {
-            throw Actions.refusal("the transfer " + transfer + " has been reported since");
-        });
         Actions.refuse(history.clashOf(action));
         if (seen.changesThrough(call) == Seen.UNSTATED) {
             history.undoneIfLate(action).ifPresent(undone -> {

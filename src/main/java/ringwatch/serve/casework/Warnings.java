@@ -75,11 +75,20 @@ public record Warnings(
                 .filter(each -> each.warning() != Warning.REPORT || each.position() > transfer);
     }
 
+    /** Its payee's shard lacks the reason. In the same words, a refusal names it once. */
+    private History.Entry withReason(History.Entry report) {
+        return Stream.concat(histories.stream(), cases.stream().flatMap(each -> each.histories().stream()))
+                .flatMap(history -> history.entries().stream())
+                .filter(entry -> entry.position() == report.position())
+                .findFirst()
+                .orElse(report);
+    }
+
     private Stream<Bearing> with(long since, Stream<Bearing> ofCases) {
         return Stream.of(
                         histories.stream().flatMap(history -> Bearing.allOf(history, since)),
                         requests.stream().flatMap(entry -> Requests.bearingsOf(entry, Warning.NONE)),
-                        reports.stream().map(report -> Bearing.of(report, Warning.REPORT)),
+                        reports.stream().map(report -> Bearing.of(withReason(report), Warning.REPORT)),
                         ofCases)
                 .flatMap(Function.identity());
     }

@@ -53,6 +53,8 @@ class ConsoleStrengthIT extends ConsoleStory {
                         ana.get("/v1/cases?after=" + page.ok().get("next").asString())))
                 .doesNotContain(id);
         assertThat(CaseworkStory.ids(ana.get("/v1/cases?plain=true"))).doesNotContain(id);
+        browser.reload();
+        browser.sees("me too");
         browser.act("Confirm fraud", "a ring");
         browser.sees("Closed: fraud");
         picture("caseOfAWeakAlert");

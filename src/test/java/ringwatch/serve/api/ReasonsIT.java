@@ -140,7 +140,10 @@ class ReasonsIT {
         report(north, second);
 
         assertThat(inBrief(pay(south, "V3", "CONFIRMED"))).isEqualTo("review [reported] [] []");
-        flag("CONFIRMED", "exempt");
+        admin.post("/v1/flags", "{'subject':'CONFIRMED','flag':'exempt'}").isProblem(409, "chose report");
+        var seen = ana.get("/v1/neighbours?kind=account&id=CONFIRMED").ok().get("seen");
+        ana.post("/v1/accounts/CONFIRMED/actions", "{'action':'exempt','why':'x','seen':%s}".formatted(seen))
+                .ok();
         assertThat(inBrief(pay(south, "V4", "CONFIRMED"))).isEqualTo("approve [] [] []");
     }
 

@@ -174,6 +174,9 @@ abstract class StoredClusterStory {
         assertThat(now.getNodeType()).as(place).isEqualTo(then.getNodeType());
         if (then.isObject()) {
             then.forEachEntry((name, value) -> assertHasAllOf(value, now.path(name), place + " " + name));
+        } else if (place.endsWith(" related_actions")) {
+            // A later release may find more around a case, and must still show all that was shown.
+            then.forEach(action -> assertThat(now).as(place).anySatisfy(each -> assertHasAllOf(action, each, "it")));
         } else if (then.isArray()) {
             assertThat(now.size()).as(place).isEqualTo(then.size());
             for (int i = 0; i < then.size(); i++) {
