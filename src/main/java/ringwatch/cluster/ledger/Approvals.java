@@ -121,6 +121,9 @@ public final class Approvals {
     private long endings;
     private boolean boundsBytes;
 
+    /** What the batch that is being saved answers. Its change may end so many others that this one is forgotten meanwhile. */
+    private Optional<Entry> answered = Optional.empty();
+
     Approvals(List<Entry> state, Grants grants, int format) {
         this.grants = grants;
         for (var entry : state) {
@@ -229,6 +232,7 @@ public final class Approvals {
 
     /** What a batch saves from a position on: a request in the place of each change that needs a second name. */
     List<Event> holdBack(List<Event> events, Signature signature, Guard guard, long firstPosition, long alerts) {
+        answered = Optional.ofNullable(answerIn(events)).flatMap(answer -> waiting.find(answer.requestId()));
         if (events.size() == 1 && events.getFirst() instanceof Event.SignedIn signIn) {
             return List.of(grants.named(signIn, guard.format()));
         } else if (!guard.rules().hasSecondApprovals() || answerIn(events) != null) {
@@ -287,7 +291,7 @@ public final class Approvals {
                     && !(LogRule.KNOWS_REPEATED_REQUESTS.holdsIn(format) && isAskedAnew(request)) -> {}
             case Event.Requested(var request) -> keepWaiting(new Entry(request, Status.WAITING, "", 0));
             case Event.Answered(var id, boolean approves, var by, long _, boolean _) -> {
-                var request = find(id).orElseThrow().request;
+                var request = find(id).or(() -> answered).orElseThrow().request;
                 end(request, Status.after(request, by, approves), by, position);
             }
             case Event.Acted(var action)

@@ -259,7 +259,7 @@ public final class Casework {
                         AccountStanding.readLoosenedBy(readers, reads, rows, asked, moment, Read.found(done)));
     }
 
-    /** @param account one that its alerts may name */
+    /** It also says whether its alerts name the account. */
     public CompletableFuture<Read<CaseStanding>> caseStanding(String id, Optional<Name> account) {
         return withWarnings(
                 ledger -> Map.entry(ledger.approvals().snapshot(), ledger.format()),

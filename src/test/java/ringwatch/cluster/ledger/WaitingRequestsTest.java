@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
@@ -98,6 +100,25 @@ class WaitingRequestsTest {
         assertThat(objectionTo(NAMES - 1, largeChange(999))).get().asString().contains("32 MiB");
         decline(waiting().getFirst());
         assertThat(objectionTo(NAMES - 1, largeChange(999))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 9, 20000", "7, 1001, 1", "6, 1001, 1"})
+    void anApprovalThatEndsMoreRequestsThanAreKeptStillCounts(int first, int count, int whyChars) {
+        begin(first);
+        for (int number = 0; number < count; number++) {
+            var why = number + "?".repeat(whyChars);
+            var release = new Action(Action.Target.TRANSFER, Name.of("T1"), Action.Verb.RELEASE, "ana", 1, why, 0, 0);
+            save(number % 2, List.of(new Event.Acted(release.forTransferAt(1))));
+        }
+        assertThat(waiting()).hasSize(count);
+        var oldest = waiting().getFirst();
+
+        save(NAMES, oldest.answeredBy(of(NAMES), true, 1, format));
+
+        assertThat(waiting()).isEmpty();
+        assertThat(ledger.approvals().find(oldest.id()).map(Approvals.Entry::status))
+                .contains(Approvals.Status.APPROVED);
     }
 
     private long leastCpuOfSettling() {
