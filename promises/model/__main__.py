@@ -28,6 +28,8 @@ from .telling import Script, Telling
 # What earlier rounds leave waiting slows the later ones, so a long run starts new clusters.
 ROUNDS_ON_A_CLUSTER = 30
 MOST_SHRUNK_AT_ONCE = 8
+# The stories of known issues. Each must fail, and no other story fails a run in just that way.
+OPEN_BUGS = [load(file) for file in sorted((Path(__file__).parent / "open").glob("*.json"))]
 
 
 def parse() -> argparse.Namespace:
@@ -74,6 +76,9 @@ class Run:
             await round.play(ticks)
             return round.tellings
 
+        for bug in [] if self.options.tell else OPEN_BUGS:
+            if await tell_again([bug], tell) == [None]:
+                self.failures[f"an open bug no longer shows, so remove it and its known issue: {bug.kind}"] += 1
         striking = asyncio.create_task(faults.strike(self.options.seed)) if self.options.faults else None
         for saved in map(load, self.options.tell):
             (again,) = await tell_again([saved], tell)
@@ -96,6 +101,8 @@ class Run:
         self.answers.update(answer.status for telling in tellings for answer in telling.answers if answer.status)
         new = []
         for failure in sorted((f for t in tellings for f in failures_of(plan, t)), key=lambda f: f.length):
+            if any(failure.kind == bug.kind for bug in OPEN_BUGS):
+                continue
             if failure.kind not in self.failures:
                 failure.save(self._folder)
                 new.append(failure)
@@ -129,6 +136,8 @@ def main() -> int:
             shutil.rmtree(machines.data(node))
     for kind, count in sorted(run.failures.items()):
         print(f"{count:5} x {kind}")
+    for bug in [] if options.tell else OPEN_BUGS:
+        print(f"Expected to fail: {bug.kind}")
     print(f"{run.stories} stories, whose steps got {dict(sorted(run.answers.items()))}")
     print(f"{int(not run.failures)} passed, {len(run.failures)} failed")
     if not run.failures:

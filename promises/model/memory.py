@@ -61,7 +61,7 @@ def _end(story: Story, subject: str, kinds: Iterable[str]) -> None:
 def _flag_changed(story: Story, turn: Turn, account: str, flag: str, value: bool) -> None:
     kind = "flag" if flag == "mule" else "unexempt"
     if (flag, value) in (FLAGS["flag_mule"], FLAGS["unexempt"]):
-        _warn(story, turn, kind, account)
+        _warn(story, turn, kind, account, text="row" if turn.deed.how.get("via") == "flags" else "")
     else:
         _end(story, account, (kind, "note", "decline"))
         story.cleared[account] = turn.tick

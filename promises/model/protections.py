@@ -46,12 +46,15 @@ def _page(turn: Turn) -> Page:
 
 def _passed_over(story: Story, turn: Turn, subject: str, around: set[str], verb: str) -> Iterator[str]:
     authors = {turn.step.who} | (turn.request.askers if turn.request else set())
+    way = turn.step.way
+    if turn.step.verb == "false_alarm":
+        way = "a false alarm's release" if verb == "release" else "false_alarm"
     # A row of reference data says only that it undoes no newer row.
     flags_count = turn.deed.how.get("via") != "flags" or verb == "unflag_mule"
     for warning in standing.warnings(story, subject, around, verb):
         missed = standing.unseen(story, warning, _page(turn), subject)
         if missed and warning.by not in authors and (flags_count or warning.kind != "flag"):
-            yield f"{turn.step.way} from {missed} passes over {standing.describe(story, warning, subject, around)}"
+            yield f"{way} from {missed} passes over {standing.describe(story, warning, subject, around)}"
 
 
 def _objections(story: Story, turn: Turn, transfer: str) -> frozenset[str]:

@@ -92,7 +92,8 @@ def describe(story: Story, warning: Warned, subject: str, around: set[str]) -> s
     if warning.kind == "report" and around.isdisjoint(warning.concerns[::2]):
         payee = story.payments[subject].payee if subject in story.payments else subject
         return f"a report against {'its payee' if payee == warning.concerns[1] else 'another of its accounts'}"
-    return f"a {warning.kind} on {'it' if said_of == subject else 'a related ' + sort_of(said_of)}"
+    kind = "flag's row" if (warning.kind, warning.text) == ("flag", "row") else warning.kind
+    return f"a {kind} on {'it' if said_of == subject else 'a related ' + sort_of(said_of)}"
 
 
 def objections(story: Story, view: View, transfer: str) -> frozenset[str]:

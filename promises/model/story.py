@@ -55,7 +55,7 @@ class Warned:
     tick: int
     # What it was said of. A report also has the payee and its case.
     concerns: tuple[str, ...]
-    # The words of a note or a report, or the verb that was declined.
+    # The words of a note or a report, the verb that was declined, or `row` for a flag that came with no action.
     text: str = ""
     # `unsure` is for where the manual can be read both ways.
     state: Literal["stands", "ended", "unsure"] = "stands"
