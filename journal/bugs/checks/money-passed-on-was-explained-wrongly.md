@@ -18,4 +18,5 @@ Its sentence also left out that the last `pass_window` does not count as earlier
 
 **Tests.** `ConsolePassingIT.aLoanThatIsPaidBackAndSpentIsARelayOfWhatCameBack` and `aGatheringsEarlierPaymentIsNotCountedAsPassedOn`. `EvidenceInTheLogTest` shows that a log of format 6 does not get it.
 
-**Cost.** About 25 bytes for each such alert, and a pass over at most 64 parts when one is found. It needs format 7. An earlier alert's sentences name neither sums nor the shape, and its table has the transfers.
+**Cost.** About 25 bytes for each such alert, and a pass over at most 64 parts when one is found. It needs format 7. An earlier alert's sentence names no shape, and sums only if all that it cites must be its span.
+At first it named no sums at all. The stored cluster of 0.4.0 has a true summary, which showed that this threw away too much.

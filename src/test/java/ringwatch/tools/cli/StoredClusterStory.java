@@ -31,6 +31,11 @@ abstract class StoredClusterStory {
     private static final String STRONG_RING_NOW =
             "Strong, because no account was busy between its two legs, or only one, which"
                     + " passed the money on within an hour. Busy means more than 5 other transfers of half that size or more.";
+    private static final String STRONG_PASS_THEN =
+            "that is more than the account had received before, within 90 days, and it went to a high-risk country.";
+    private static final String STRONG_PASS_NOW =
+            "the account received more than it had between 90 days and 3 days before this transfer (in sums of at least a fiftieth"
+                    + " of it), and the money went abroad, through a funnel or a relay, or to a payee who gathers such sums.";
 
     @Parameter
     String format;
@@ -112,9 +117,14 @@ abstract class StoredClusterStory {
                 assertThat(now.required("next").asString())
                         .startsWith(((ObjectNode) then).remove("next").asString());
             }
-            then.findParents("why_strength").stream()
-                    .filter(alert -> alert.required("why_strength").asString().equals(STRONG_RING_THEN))
-                    .forEach(alert -> ((ObjectNode) alert).put("why_strength", STRONG_RING_NOW));
+            then.findParents("why_strength")
+                    .forEach(alert -> ((ObjectNode) alert)
+                            .put(
+                                    "why_strength",
+                                    alert.required("why_strength")
+                                            .asString()
+                                            .replace(STRONG_RING_THEN, STRONG_RING_NOW)
+                                            .replace(STRONG_PASS_THEN, STRONG_PASS_NOW)));
             // An account's transfers to itself have become a further group.
             if (!WITH_WEAK_ALERTS.contains(format) && path.startsWith("/v1/neighbours?kind=account")) {
                 then.withArrayProperty("groups").addObject().put("count", 0);
