@@ -17,4 +17,4 @@
 Two tests had held the bugs as rules: `GuardedImportsIT` had an analyst approve trust, and `MovementIT` expected 202 for the folder's token.
 
 **Cost.** The note is a second batch. If it fails, so does the call, and an approval must be sent again or the bank is forgotten when that token expires.
-A name that 0.4.0 noted for a declined token stays a bank: the note does not say why it was made.
+A name that 0.4.0 noted for a declined token stays a bank: the note does not say why it was made. `FormerBanksTest` has a marked test for each.

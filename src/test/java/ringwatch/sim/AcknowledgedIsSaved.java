@@ -67,7 +67,11 @@ final class AcknowledgedIsSaved implements Checker {
                                 && taken.holder().numberings().stream()
                                         .allMatch(it -> it.account()
                                                 .equals(taken.given().account()))
-                                && taken.holder().numberings().stream().anyMatch(taken.given()::mayContradict),
+                                && (taken.holder().excludes(taken.given())
+                                        || taken.holder().numberings().stream()
+                                                .filter(it -> it.aspect()
+                                                        != taken.given().aspect())
+                                                .anyMatch(taken.given()::mayContradict)),
                         "A name is refused only to an account that contradicts its holder",
                         answered);
             case Outcome.BankUnknown _ -> require(false, "Only the API asks for an account's bank", answered);

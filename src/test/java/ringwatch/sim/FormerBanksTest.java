@@ -1,15 +1,19 @@
 package ringwatch.sim;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
+import ringwatch.base.model.Rules;
+import ringwatch.serve.ApprovalAnswer;
 import ringwatch.serve.casework.FormerBanks;
 import ringwatch.serve.casework.History;
 
@@ -37,11 +41,56 @@ class FormerBanksTest {
         assertThat(read.getFirst().entries()).hasSize(3);
     }
 
+    /** As if the node died between the approval and the note. */
+    @Test
+    @KnownBug(value = "A bank whose note was lost is forgotten when its token expires", failsWith = "after its expiry")
+    void anApprovalAloneKeepsABankKnown() {
+        var staff = new Staff(cluster);
+        var eve = staff.hire("eve", Grant.Role.ADMIN);
+        var ada = guardingAdmin(staff);
+        var grant = new Grant("hash", "north", Grant.Role.BANK)
+                .expiringAt(cluster.leader().wallMicros() + 5_000_000);
+        staff.save(ada, new Event.TokenGranted(grant));
+        assertThat(staff.answer(eve, staff.waiting().getFirst(), true)).isInstanceOf(ApprovalAnswer.Fate.Counted.class);
+        assertThat(banks(cluster)).containsExactly("north");
+
+        cluster.runFor(ofSeconds(10));
+        staff.hire("later", Grant.Role.ADMIN);
+
+        assertThat(banks(cluster)).as("after its expiry").containsExactly("north");
+    }
+
+    /** That release saved the note beside the request. */
+    @Test
+    @KnownBug(value = "A name whose token was declined under 0.4.0 stays a bank", failsWith = "after the decline")
+    void aTokenThatWasDeclinedInFormat6MakesNoBank() {
+        var old = SimulatedCluster.inFormat(6, 1);
+        var staff = new Staff(old);
+        var eve = staff.hire("eve", Grant.Role.ADMIN);
+        staff.save(guardingAdmin(staff), GRANTED, FormerBanks.note("north", "ada", 1));
+        assertThat(staff.answer(eve, staff.waiting().getFirst(), false))
+                .isInstanceOf(ApprovalAnswer.Fate.Counted.class);
+
+        old.ask(node -> node.controls().raiseFormat());
+
+        assertThat(banks(old)).as("after the decline").isEmpty();
+    }
+
+    private static Grant guardingAdmin(Staff staff) {
+        var ada = staff.hire("ada", Grant.Role.ADMIN);
+        staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+        return ada;
+    }
+
+    private static List<String> banks(SimulatedCluster of) {
+        return of.ask(service -> service.casework().lookups().banks());
+    }
+
     private List<String> banksAfter(Event... events) {
         var host = cluster.leader();
         boolean[] isAnswered = {false};
         host.call(service -> service.intake().save(host.amendment(List.of(events))), _ -> isAnswered[0] = true);
         cluster.runUntil("it is answered", () -> isAnswered[0]);
-        return cluster.ask(service -> service.casework().lookups().banks());
+        return banks(cluster);
     }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Flag;
@@ -20,7 +21,12 @@ import ringwatch.base.model.Reason;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Graded;
+import ringwatch.pipeline.sink.Movement;
+import ringwatch.serve.OutcomeRequest;
 import ringwatch.serve.casework.Casework;
+import ringwatch.serve.casework.Duplicates;
+import ringwatch.serve.casework.OutcomeRules;
+import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.Trace;
 
 /** One rule says whether a transfer's money moved. */
@@ -132,6 +138,43 @@ class MovementTest {
         assertThat(cluster.decide(cluster.leader(), ring.closingLeg()).reasons().isEmpty())
                 .isEqualTo(isWhole);
         cluster.healAndCheck();
+    }
+
+    @Test
+    void returnsInPartsAndTheirChargesMakeAWhole() {
+        assertThat(afterTwoHalvesLessCharges(cluster, () -> {})).isEqualTo(Movement.UNDONE);
+    }
+
+    @Test
+    @KnownBug(value = "The charges of a partial return of format 6 are lost", failsWith = "across the upgrade")
+    void soTheyDoIfTheFirstWasSavedInFormat6() {
+        var old = SimulatedCluster.inFormat(6, 1);
+
+        var movement = afterTwoHalvesLessCharges(old, () -> {
+            old.ask(node -> node.controls().raiseFormat());
+            old.runFor(ofSeconds(1));
+        });
+
+        assertThat(movement).as("across the upgrade").isEqualTo(Movement.UNDONE);
+    }
+
+    private static Movement afterTwoHalvesLessCharges(SimulatedCluster hub, Runnable between) {
+        var id = Name.of("T");
+        hub.decide(hub.leader(), new Transfer(id, Name.of("A"), Name.of("B"), 5000, 1, false, null));
+        var people = new Staff(hub);
+        for (var returnId : List.of("R1", "R2")) {
+            var half = new OutcomeRules.Wish(
+                    Kind.RETURNED, List.of(returnId), 2400, 100, "", Duplicates.Sign.NONE, false, 0, 0);
+            var lines = List.of(new OutcomeRequest.Line(new Sought.ById(id), half, null));
+            List<OutcomeRequest.Fate> fates = people.await(
+                    then -> people.keepTrying((host, node) -> Staff.tell(host, node, lines), _ -> true, then));
+            assertThat(fates).singleElement().isInstanceOf(OutcomeRequest.Fate.Saved.class);
+            if (returnId.equals("R1")) {
+                between.run();
+            }
+        }
+        Casework.Files files = people.read(node -> node.casework().files(List.of(id)));
+        return files.items().getFirst().movement();
     }
 
     /** The oracle judges every row, while outcomes and rejections race the checks and nodes fail. */

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Effect;
@@ -26,6 +27,7 @@ import ringwatch.base.model.Subject;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.Graded;
 import ringwatch.pipeline.ingest.Receipt;
+import ringwatch.serve.ApprovalAnswer;
 
 /** Payments from mules and to reported payees, trusted accounts, and what each reason does. The checkers hold all to the oracle. */
 class PartiesTest {
@@ -172,6 +174,44 @@ class PartiesTest {
         var request = receipt.requests().getFirst();
         assertThat(request.barTo("ben", Grant.Role.ANALYST, true, 6)).isPresent();
         assertThat(request.barTo("ben", Grant.Role.ADMIN, true, 6)).isEmpty();
+    }
+
+    @Test
+    void soAlsoIfAnAnalystHasAskedForIt() {
+        var staff = new Staff(SimulatedCluster.withSeed(1));
+        var ana = staff.hire("ana", Grant.Role.ANALYST);
+        var ben = staff.hire("ben", Grant.Role.ANALYST);
+        var ada = staff.hire("ada", Grant.Role.ADMIN);
+        staff.save(ada, Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+        var trust = new Action(Action.Target.ACCOUNT, PAYEE, Action.Verb.TRUST, "ana", 1, "A treasury", 0, 0);
+
+        staff.save(ana, new Event.Acted(trust));
+
+        assertThat(staff.answer(ben, staff.waiting().getFirst(), true))
+                .isInstanceOf(ApprovalAnswer.Fate.Forbidden.class);
+        assertThat(staff.answer(ada, staff.waiting().getFirst(), true)).isInstanceOf(ApprovalAnswer.Fate.Counted.class);
+    }
+
+    @Test
+    @KnownBug(value = "One analyst's false alarm ends an account's reports", failsWith = "after one name's false alarm")
+    void underSecondApprovalsOneNameEndsNoReport() {
+        var cluster = SimulatedCluster.withSeed(1);
+        var staff = new Staff(cluster);
+        staff.save(null, Graded.change(Graded.DEFAULTS));
+        var ana = staff.hire("ana", Grant.Role.ANALYST);
+        staff.save(staff.hire("ada", Grant.Role.ADMIN), Staff.rule(Rules.Field.SECOND_APPROVAL_FROM, 1000));
+        var scam = saved(cluster, "SCAM");
+        Stream.of("north", "south").forEach(bank -> staff.save(null, report(scam, bank, true, true)));
+        assertThat(cluster.decide(cluster.leader(), payment("BEFORE")).reasons())
+                .containsExactly(Reason.REPORTED);
+
+        staff.save(
+                ana,
+                onCase(Alert.ofReport(scam.transfer(), scam.position(), true).caseId(), Action.Verb.FALSE_ALARM));
+
+        assertThat(cluster.decide(cluster.leader(), payment("AFTER")).reasons())
+                .as("after one name's false alarm")
+                .containsExactly(Reason.REPORTED);
     }
 
     @Test

@@ -397,11 +397,10 @@ public final class FollowUp {
                 .filter(_ -> SETTLEMENTS.contains(status()));
     }
 
-    /** With no word of what they mean. A node's own report says what the cluster knows already. */
+    /** An explanation can mean a duplicate in any words. A node's own report says what the cluster knows already. */
     private boolean hasOnlyPrivateCodes() {
         return reasons().findAny().isPresent()
                 && reasons().noneMatch(ISO_REASON.asMatchPredicate())
-                && explanations().findAny().isEmpty()
                 && header.id("MsgId").filter(Pacs002Writer::isOwnId).isEmpty();
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.lang.management.ManagementFactory;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.model.Fingerprint;
+import ringwatch.serve.casework.Duplicates;
 import ringwatch.serve.casework.Sought;
 
 class FollowUpTest {
@@ -32,6 +34,28 @@ class FollowUpTest {
         var _ = read.getFirst().soughtIn(context);
 
         assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(banks.size());
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            <Prtry>E004</Prtry>, '',                                    UNKNOWN_CODE
+            <Prtry>E004</Prtry>, <AddtlInf>Already received</AddtlInf>, UNKNOWN_CODE
+            <Prtry>E004</Prtry>, <AddtlInf>Duplicate</AddtlInf>,        COPY
+            <Cd>AC04</Cd>,       <AddtlInf>Account closed</AddtlInf>,   NONE
+            """)
+    void noExplanationVouchesForASchemesOwnCodeUntilItsCodesForADuplicateAreKnown(
+            String code, String explanation, Duplicates.Sign sign) {
+        var xml = "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlTxId>T</OrgnlTxId><TxSts>RJCT</TxSts><StsRsnInf><Rsn>" + code
+                + "</Rsn>" + explanation + "</StsRsnInf></TxInfAndSts></FIToFIPmtStsRpt>";
+        var read = new ArrayList<FollowUp>();
+        FollowUpReader.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), read::add);
+        var unset = new FollowUp.Context(
+                new IdSpaces(List.of(""), List.of()),
+                Currency.getInstance("EUR"),
+                ZoneOffset.UTC,
+                new Duplicates(null));
+
+        assertThat(read.getFirst().outcome(unset).orElseThrow().ofCopy()).isEqualTo(sign);
     }
 
     @ParameterizedTest
