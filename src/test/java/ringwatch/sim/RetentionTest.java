@@ -29,6 +29,7 @@ import ringwatch.serve.casework.Sought;
 import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.query.Results;
+import ringwatch.store.Direction;
 import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
@@ -113,12 +114,14 @@ class RetentionTest {
         cluster.runUntil("the payment is forgotten", () -> cluster.witness.cutoff.records() >= position);
         cluster.runFor(ofMillis(300));
 
+        // The alert itself holds where the money came to rest.
+        var arrival = new BankAlerts.Leg(payment.payee(), Direction.IN, payment.amountMinor(), payment.timeMicros());
         assertThat(cluster.ask(node -> node.casework().byBank().alerts("south", 0, 10))
                         .items())
                 .singleElement()
                 .returns(Reason.REPORT, BankAlerts.Item::kind)
                 .returns(List.of(payment.payee()), BankAlerts.Item::accounts)
-                .returns(List.of(), BankAlerts.Item::legs);
+                .returns(List.of(arrival), BankAlerts.Item::legs);
     }
 
     @Test
