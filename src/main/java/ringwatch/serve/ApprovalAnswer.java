@@ -86,7 +86,7 @@ public record ApprovalAnswer(
         } else if (entry.status() != Approvals.Status.WAITING) {
             boolean isResend =
                     entry.status() == statusOf(request) && entry.endedBy().equals(sender.name());
-            return completedFuture(isResend ? new Fate.Counted(entry) : new Fate.Refused(endOf(entry)));
+            return completedFuture(isResend ? counted(request, entry.endedAt()) : new Fate.Refused(endOf(entry)));
         } else if (!approves) {
             return offer(request, Precondition.NONE, triesLeft);
         }
@@ -207,8 +207,7 @@ public record ApprovalAnswer(
                 .thenComposeAsync(
                         receipt -> switch (receipt) {
                             case Receipt.Stored(long first) ->
-                                completedFuture(new Fate.Counted(new Approvals.Entry(
-                                        request, statusOf(request), sender.name(), first + events.size() - 1)));
+                                completedFuture(counted(request, first + events.size() - 1));
                             case Receipt.Outdated _ -> again(request, receipt, triesLeft);
                             // Most likely another answer came first, and one more look tells whose.
                             case Receipt.Objected _ -> again(request, receipt, Math.min(triesLeft, 2));
@@ -219,6 +218,11 @@ public record ApprovalAnswer(
 
     private CompletableFuture<Fate> again(ApprovalRequest request, Receipt cause, int triesLeft) {
         return triesLeft > 1 ? give(request.id(), triesLeft - 1) : completedFuture(new Fate.Failed(cause));
+    }
+
+    /** The same for an answer and its copies, so without what the ledger notes for itself. */
+    private Fate counted(ApprovalRequest request, long position) {
+        return new Fate.Counted(new Approvals.Entry(request, statusOf(request), sender.name(), position));
     }
 
     private Approvals.Status statusOf(ApprovalRequest request) {

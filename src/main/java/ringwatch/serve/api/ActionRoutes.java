@@ -156,7 +156,7 @@ final class ActionRoutes {
                     : CompletableFuture.completedFuture(CaseResolution.NONE);
         });
         var reply = weighed.thenCompose(page -> page.weigh().thenCompose(all -> {
-            int together = Math.min(all.size(), MAX_WITH_CLOSING >> 2 * failures);
+            int together = Math.min(all.size(), MAX_WITH_CLOSING >> (2 * failures));
             steps.addAll(all.subList(0, together));
             return actions.save(call, steps).thenCompose(effect -> {
                 if (effect.isEmpty() && !steps.isEmpty()) {
