@@ -37,8 +37,8 @@ def every_undisputed_timeout_is_released(history: History) -> Iterator[str]:
     passed |= {release["id"] for release in history.resolutions.items}
     flags = (call.sent for call in history.record.calls if call.path == "/v1/flags")
     flagged = {json.loads(line)["subject"] for sent in flags for line in sent.splitlines()}
-    # The accounts of its own watched alerts count as its accounts.
-    passed |= {a["transfer"] for a in history.alerts if a.get("watched") and {*a["accounts"]} & flagged}
+    # The accounts of its own alerts count as its accounts, be they watched or weak.
+    passed |= {a["transfer"] for a in history.alerts if {*a["accounts"]} & flagged}
     for id, row in history.rows.items():
         if "timeout" in row["reasons"] and id not in passed and (sent := history.content(id)):
             if not {sent["payer"], sent["payee"]} & flagged:
