@@ -2,8 +2,8 @@ package ringwatch.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -53,14 +53,14 @@ public final class Node implements Service {
         parts.presence.introduce(added);
     }
 
-    /** From any thread: the nodes that an operator has declared lost, and that have been silent since. */
-    public Set<Integer> declaredLost() {
-        return parts.placementController.declaredLost();
+    /** From any thread: when an operator declared nodes lost, as far as the placement has yet to take that. */
+    public Map<Integer, Long> freshLosses() {
+        return parts.placementController.freshLosses();
     }
 
     /** Takes up what an earlier start in this process was told. */
-    public void recallLost(Set<Integer> nodes) {
-        nodes.forEach(parts.placementController::recallLost);
+    public void recallLosses(Map<Integer, Long> toldNanos) {
+        parts.placementController.recallLosses(toldNanos);
     }
 
     /** From any thread. Replaces the admin token that the cluster's settings named. */

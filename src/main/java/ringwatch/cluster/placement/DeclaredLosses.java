@@ -14,7 +14,7 @@ import ringwatch.store.Memo;
 /**
  * The nodes that an operator has declared lost to this one, until the placement has them. They may have been back while this node was
  * down, frozen or cut off. So a declaration here lifts no rule, and only spares the wait for a silent node. A leader enters it in
- * the placement while it is <i>fresh</i>: made in this start, a moment ago. Any thread may call.
+ * the placement while it is <i>fresh</i>: made in this process, a moment ago. Any thread may call.
  */
 public final class DeclaredLosses {
     /** The command tells the last node within this time, and a log that waited for that word is back. */
@@ -33,14 +33,14 @@ public final class DeclaredLosses {
         memo.read().ifPresent(stored -> nodes.addAll(stored.nodes));
     }
 
-    synchronized void add(int node, long nowNanos) {
-        toldNanos.put(node, nowNanos);
-        recall(node);
+    synchronized void add(int node, long atNanos) {
+        toldNanos.put(node, atNanos);
+        storeIf(nodes.add(node));
     }
 
-    /** One from an earlier start. */
-    void recall(int node) {
-        storeIf(nodes.add(node));
+    /** When each was made that may still be fresh. */
+    Map<Integer, Long> toldNanos() {
+        return Map.copyOf(toldNanos);
     }
 
     /** The node was heard, or the placement has it. */

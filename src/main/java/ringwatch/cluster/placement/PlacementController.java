@@ -104,9 +104,13 @@ public final class PlacementController {
         declaredLost.add(node, loop.nowNanos());
     }
 
-    /** From any thread: a declaration from an earlier start. */
-    public void recallLost(int node) {
-        declaredLost.recall(node);
+    /** From any thread: the fresh declarations and their times, for the next start in this process. */
+    public Map<Integer, Long> freshLosses() {
+        return declaredLost.toldNanos();
+    }
+
+    public void recallLosses(Map<Integer, Long> toldNanos) {
+        toldNanos.forEach(declaredLost::add);
     }
 
     /** From any thread: those that the placement has as lost, or that this node was told of. */

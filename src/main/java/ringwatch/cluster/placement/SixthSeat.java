@@ -44,7 +44,7 @@ public final class SixthSeat {
         }
         isReturning = sinceNanos.isPresent()
                 && seated.get().size() < ClusterConfig.MOST_SEATS
-                && (isNamed || nowNanos - sinceNanos.getAsLong() < PATIENCE_NANOS);
+                && (isNamed || (isNextInLine(placement) && nowNanos - sinceNanos.getAsLong() < PATIENCE_NANOS));
         return isReturning;
     }
 

@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -73,7 +73,7 @@ public final class NodeProcess {
     private volatile Runnable windDown = () -> {};
     private volatile List<Member> added;
     private int unreadableLooks;
-    private Set<Integer> declaredLost = Set.of();
+    private Map<Integer, Long> freshLosses = Map.of();
 
     public NodeProcess(ClusterFolder folder, int id, Path data) {
         this.folder = folder;
@@ -226,7 +226,7 @@ public final class NodeProcess {
                 certificates.show(node.metrics());
                 settings.every(SETTINGS_NANOS, certificates::look);
                 node.introduce(added);
-                node.recallLost(declaredLost);
+                node.recallLosses(freshLosses);
                 node.onFormat(onFormat);
                 node.start();
                 var watched = machine.loops();
@@ -243,7 +243,7 @@ public final class NodeProcess {
                 // Until now the transport and the log led to any earlier start, with its memory and its open runs.
                 System.gc();
                 watch(node, aside, end);
-                declaredLost = node.declaredLost();
+                freshLosses = node.freshLosses();
                 return end.join();
             } finally {
                 // The library keeps every registry that has had the JVM's metrics, and the gauges lead to all stores.
