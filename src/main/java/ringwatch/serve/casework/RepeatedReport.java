@@ -13,7 +13,7 @@ import ringwatch.base.model.Precondition.Thing;
  * @param toSave nothing if what is saved says it all
  */
 public record RepeatedReport(boolean stands, Optional<Copy> toSave) {
-    /** @param firstAt where a report from before format 6 was saved, which counts only through this copy, or else 0 */
+    /** {@code firstAt} is where a report from before format 6 was saved, which counts only through this copy, or else 0. */
     public record Copy(String why, long firstAt) {}
 
     /** One reporter's, oldest first. */

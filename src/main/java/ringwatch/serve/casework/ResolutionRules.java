@@ -16,7 +16,6 @@ import ringwatch.base.model.Rules;
 import ringwatch.base.model.Signature;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.serve.casework.Ruling.Cause;
-import ringwatch.serve.casework.Standing.Objection;
 
 /**
  * The rules for releasing and rejecting money. A person must have seen the transfer's whole {@link Standing}, and to release it, must
@@ -38,10 +37,8 @@ public final class ResolutionRules {
                 .<Ruling>map(Ruling.Refused::new)
                 .orElseGet(() -> wish.verb() == Action.Verb.RELEASE
                                 && !standing.objections().isEmpty()
-                                && despite
-                                        != overruling(standing.objections(), standing)
-                                                .despite()
-                        ? new Ruling.Objected(overruling(standing.objections(), standing))
+                                && despite != new Overruling(standing.objections()).despite()
+                        ? new Ruling.Objected(new Overruling(standing.objections()))
                         : allow(wish, standing));
     }
 
@@ -55,9 +52,9 @@ public final class ResolutionRules {
                 .filter(objection -> !Overruling.isOverruledBy(request, release, objection))
                 .toList();
         if (!since.isEmpty()) {
-            return Optional.of(overruling(since, standing).text());
+            return Optional.of(new Overruling(since).text());
         }
-        long despite = overruling(standing.objections(), standing).despite();
+        long despite = new Overruling(standing.objections()).despite();
         return forOne(release, view, despite, standing) instanceof Ruling.Refused(var cause)
                 ? Optional.of(cause)
                 : Optional.empty();
@@ -174,14 +171,13 @@ public final class ResolutionRules {
                 .filter(each -> each.ground() != Ground.OPEN_CASE || !caseId.equals(each.subject()))
                 .toList();
         if (pays && !others.isEmpty()) {
-            return new Ruling.Objected(overruling(others, standing));
+            return new Ruling.Objected(new Overruling(others));
         } else if (pays && standing.awaitsApproval()) {
             return new Ruling.Spared(Cause.AWAITING_APPROVAL);
         } else if (standing.bearings().anyMatch(each -> view.hides(each, wish.verb()))) {
             return new Ruling.Spared(Cause.CHANGED_SINCE);
         }
-        var ruling =
-                forOne(wish, view, overruling(standing.objections(), standing).despite(), standing);
+        var ruling = forOne(wish, view, new Overruling(standing.objections()).despite(), standing);
         return pays && ruling instanceof Ruling.Allowed && standing.wasClearedAfter(view.statedPosition(), caseId)
                 ? new Ruling.Spared(Cause.CHANGED_SINCE)
                 : ruling;
@@ -204,16 +200,10 @@ public final class ResolutionRules {
                                 .isPresent());
     }
 
-    private static Overruling overruling(List<Objection> objections, Standing standing) {
-        return new Overruling(objections);
-    }
-
     private static Ruling allow(Action wish, Standing standing) {
         var action = wish.forTransferAt(standing.file().position())
                 .ofAmount(standing.file().transfer().amountMinor());
         return new Ruling.Allowed(
-                wish.verb() == Action.Verb.RELEASE
-                        ? overruling(standing.objections(), standing).onRecordOf(action)
-                        : action);
+                wish.verb() == Action.Verb.RELEASE ? new Overruling(standing.objections()).onRecordOf(action) : action);
     }
 }

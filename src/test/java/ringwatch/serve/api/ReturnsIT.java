@@ -216,7 +216,8 @@ class ReturnsIT extends CaseworkStory {
 
     private static Caller.Got tell(Caller sender, String id, String outcome) {
         return sender.post(
-                "/v1/transfers/" + (sender == hub ? "north:" : "") + id + "/outcome", "{'outcome':" + outcome + "}");
+                "/v1/transfers/" + (sender.equals(hub) ? "north:" : "") + id + "/outcome",
+                "{'outcome':" + outcome + "}");
     }
 
     private static Caller.Got resolve(String id, String verb) {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.serve.casework.Duplicates;
 import ringwatch.serve.casework.Sought;
@@ -56,6 +57,13 @@ class FollowUpTest {
                 new Duplicates(null));
 
         assertThat(read.getFirst().outcome(unset).orElseThrow().ofCopy()).isEqualTo(sign);
+    }
+
+    @Test
+    @KnownBug(value = "A scheme's own code of four capitals passes for one of ISO 20022", failsWith = "UNKNOWN_CODE")
+    void aSchemesOwnCodeIsUnknownWhateverItsShape() {
+        noExplanationVouchesForASchemesOwnCodeUntilItsCodesForADuplicateAreKnown(
+                "<Prtry>DUPE</Prtry>", "", Duplicates.Sign.UNKNOWN_CODE);
     }
 
     @ParameterizedTest
