@@ -33,6 +33,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [what-slows-the-log](what-slows-the-log.md) | Steal, far more than the feed. Moving the lead by it, compressing, and trimming in steps | Current, but steal no longer moves the lead |
 | [a-fourth-seat](a-fourth-seat.md) | A site that is away lends one of its seats | Replaced by the next, from format 6 |
 | [six-seats](six-seats.md) | A log that goes on by itself, and the model that checks it | Current |
+| [outliving-a-move](outliving-a-move.md) | Somebody can be elected at every step of a move, and no seat is lent | Current |
+| [founding-once](founding-once.md) | No setting lets emptied nodes begin a new history | Current |
 | [the-price-of-a-move](the-price-of-a-move.md) | The lead moves only once staying has cost as much | Current |
 | [a-starved-member](a-starved-member.md) | Electing a sound member when a site is lost, and needless moves | Current |
 | [a-trip-through-the-log](a-trip-through-the-log.md) | Every millisecond of a trip, and how often to make an entry | Current |
@@ -42,6 +44,8 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [rolling-upgrades](rolling-upgrades.md) | The format in force, and testing against a release that does not exist | Current |
 | [leaving-format-4](leaving-format-4.md) | No node serves in format 4, and old logs still replay | Current |
 | [format-6](format-6.md) | What format 6 holds, and what pins it | Current |
+| [format-7](format-7.md) | What format 7 holds | Current |
+| [storing-rules-once](storing-rules-once.md) | A debt names its rules | Current |
 | [switches-without-defaults](switches-without-defaults.md) | An omitted event or reason does not compile | Current |
 | [losses-in-the-ledger](losses-in-the-ledger.md) | Only the ledger lifts the rule of sites | Current |
 | [giving-up-a-log](giving-up-a-log.md) | Whom a member waits for before it gives up its log | Current |
@@ -86,6 +90,9 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [grow-only-stores](grow-only-stores.md) | One mechanism for all recovery | Current |
 | [formats-that-grow](formats-that-grow.md) | Format tags against numbered fields, and what a new rule or check touches | Current |
 | [one-account-of-the-heap](one-account-of-the-heap.md) | Bounds that cannot add up to more than the heap | Current |
+| [one-rule-for-the-heap](one-rule-for-the-heap.md) | Only a full collection can call the heap full | Current |
+| [reads-by-their-size](reads-by-their-size.md) | Queries are bounded in bytes, and charged to the heap | Current |
+| [counting-twins-once](counting-twins-once.md) | A payment that is stored twice counts once in every check | Current |
 | [one-account-of-a-nodes-memory](one-account-of-a-nodes-memory.md) | What lies outside the heap, and an account that measures it | Current |
 | [salvaging-shards](salvaging-shards.md) | A rotten block costs one shard | Current |
 | [fewer-cold-reads](fewer-cold-reads.md) | Joined reads, pooled caches, and why the first minute was bad | Current |
@@ -146,13 +153,19 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [history-and-id-spaces](history-and-id-spaces.md) | A payment that is both imported and sent | Current |
 | [feeding-files](feeding-files.md) | How fast `submit` and `import` send | Current for `submit`. For `import`, see import-depth |
 | [casework](casework.md) | Queues and actions on stores that only grow | Current |
+| [a-warning-finds-what-it-protects](a-warning-finds-what-it-protects.md) | One way to all that was said of a transfer, case or account | Current |
+| [a-second-name-is-the-default](a-second-name-is-the-default.md) | Each event says why one name is enough | Current |
+| [money-is-a-sum](money-is-a-sum.md) | `money` follows from the saved outcomes alone | Current |
+| [a-resend-tells-the-present](a-resend-tells-the-present.md) | A resend has the present state of its payment | Current |
+| [a-model-of-casework](a-model-of-casework.md) | Casework is tested by its effects | Current |
 | [weak-alerts-in-casework](weak-alerts-in-casework.md) | Explaining strength, and finding an account's alerts without an index | Current |
 | [releases-in-log-order](releases-in-log-order.md) | No release after a confirmation of fraud | Current |
 | [second-approvals-in-the-ledger](second-approvals-in-the-ledger.md) | The ledger, and no route, holds back what needs a second name | Current |
 | [holds-that-expire](holds-that-expire.md) | Expiry with no stored cursor | Current |
 | [releasing-clean-timeouts](releasing-clean-timeouts.md) | Who releases a timeout, and how fast | Current |
 | [the-cost-of-a-release](the-cost-of-a-release.md) | Why a release took 9 ms, and what replaced its questions | Current |
-| [a-switch-and-a-bridge](a-switch-and-a-bridge.md) | One token for all banks, and exactly one reply in Kafka | Current |
+| [a-switch-and-a-bridge](a-switch-and-a-bridge.md) | One token for all banks, and exactly one reply in Kafka | Current, as changed by the next |
+| [a-lane-for-each-bank](a-lane-for-each-bank.md) | One bank's topic stops no other, and what that costs | Current |
 | [banks-share-the-work](banks-share-the-work.md) | What a bank may see and do, paged queues, and the report | Current |
 | [what-a-bank-may-flag](what-a-bank-may-flag.md) | Exempt and large accounts are left to the hub's staff | Current |
 | [long-reads](long-reads.md) | A report and a search for waiting payments go on while the caller waits | Current |
@@ -209,6 +222,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [one-machine-speed](one-machine-speed.md) | Batching and the collector | Up to 0.1.0 |
 | [an-hour-under-faults](an-hour-under-faults.md) | A soak with a retention | Before 0.1.0 |
 | [first-end-to-end](first-end-to-end.md) | The first version that worked | Before 0.1.0 |
+| [what-the-fixes-of-0.5-cost](what-the-fixes-of-0.5-cost.md) | The main job before and after the first fixes, and what testers found in them | Current |
 
 ## Bugs
 
