@@ -222,7 +222,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [one-machine-speed](one-machine-speed.md) | Batching and the collector | Up to 0.1.0 |
 | [an-hour-under-faults](an-hour-under-faults.md) | A soak with a retention | Before 0.1.0 |
 | [first-end-to-end](first-end-to-end.md) | The first version that worked | Before 0.1.0 |
-| [what-the-fixes-of-0.5-cost](what-the-fixes-of-0.5-cost.md) | The main job before and after the first fixes, and what testers found in them | Current |
+| [what-the-fixes-of-0.5-cost](what-the-fixes-of-0.5-cost.md) | The main job before and after the first fixes, and what testers found in them | After 0.4.0 |
 
 ## Bugs
 
