@@ -25,6 +25,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A sign-in got 401 if the provider began a new key at that moment](api/a-new-key-refused-a-sign-in.md)
 - [A passed check refused a settlement](api/a-passed-check-refused-a-settlement.md)
 - [A node's pause failed the tests of the API and the console](api/a-pause-failed-the-tests-of-the-api.md)
+- [A console's tests failed on a port that browsers refuse](api/a-port-that-browsers-refuse.md)
 - [A position from before a restore guarded nothing](api/a-position-from-before-a-restore.md)
 - [A rejected copy or part undid the whole payment](api/a-rejected-part-undid-the-whole.md)
 - [A renewed intermediate authority was taken for its forerunner](api/a-renewed-intermediate-was-taken-for-its-forerunner.md)

@@ -23,7 +23,8 @@ public final class FreePorts implements AutoCloseable {
 
     public FreePorts(int nodes) {
         for (int attempt = 0; attempt < 100; attempt++) {
-            base = EACH * ThreadLocalRandom.current().nextInt(1000, 1600);
+            // Above 10080, which browsers refuse.
+            base = EACH * ThreadLocalRandom.current().nextInt(1010, 1600);
             try {
                 for (int port = base + EACH - 1; port < base + EACH * nodes; port += EACH) {
                     held.add(listen(port));
