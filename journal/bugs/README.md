@@ -543,3 +543,4 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [One clock that was ahead for a moment moved all later stamps](time/one-clock-moved-all-stamps.md)
 - [While two seats moved, two wrong clocks moved all stamps](time/seats-moved-past-wrong-clocks.md)
 - [Two wrong clocks could still decide the stamps](time/two-wrong-clocks-can-still-win.md)
+- [The other tests starved the calm run on a slower host](time/the-other-tests-starved-the-calm-run.md)
