@@ -137,6 +137,14 @@ def run_a_cluster(image: Image, class_path: str, scratch: Path) -> None:
         for node in NODES
     ]
     deadline = time.monotonic() + PATIENCE_SECONDS
+    # As the manual says for read-only settings.
+    for node in NODES:
+        data = scratch / f"node-{node}"
+        while "create the file `found`" not in (said := image.log_of(data).read_text()):
+            assert nodes[node].poll() is None and time.monotonic() < deadline, said
+            time.sleep(0.5)
+    for node in NODES:
+        (scratch / f"node-{node}" / "found").touch()
     for node in NODES:
         ask = [
             "curl",
