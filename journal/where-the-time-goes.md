@@ -306,3 +306,8 @@ So a transfer takes 3 times its limit in time and 4 in processor time, and the l
 | The heap is tight at full size on 16 GiB | 2.7 to 2.9 of its 3.9 GiB are live. G1 lets new objects fill the rest, and then fails to evacuate: 119 times on all nodes in the ten minutes at 30,000. Two of those left over 90% of the heap in use for 1.4 s, so the node refused with "Memory is nearly full". The same refusal came as seven runs began. We first blamed young garbage, which that rule does not count. **This alone kept 30,000 from being sustained.** We found it after the code was frozen. A smaller young generation or a larger heap is the first thing to try, and neither was tried |
 | The log's three trips | They are 39 of the mean transfer's 50 ms, and the check 6. So the p99 at 30,000 cannot fall to 85 ms without shorter trips |
 | A load waits for its slowest machine | 396 of 1,272 s. History does not wait for a node that falls behind, but the end of the load does |
+
+## The sixth question
+
+Does the mended rule for the heap end the false refusals at full size? What do a new admission, shorter trips and the compiler's settings each gain beside tunnels and busy hosts, against the code before them on the same machines?
+And which of a flag on a large account and a retention refuses transfers? The heap and the two acts need all the data, and the trips need 33 + 6 machines. We take those and five clients of eight cores, for about 50 minutes.
