@@ -1,6 +1,7 @@
 package ringwatch.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
@@ -10,8 +11,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import ringwatch.client.RingwatchClient;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Sends rings of three, each over new accounts, from a few threads until it is closed. Closing rethrows any failure. */
 public final class SteadyLoad implements AutoCloseable {
@@ -36,7 +39,7 @@ public final class SteadyLoad implements AutoCloseable {
                 .getBytes(UTF_8);
     }
 
-    /** The body of every acknowledgement so far. */
+    /** The body of every acknowledgement so far, {@link #withoutLateRelease}. */
     public List<JsonNode> answers() {
         return List.copyOf(answers);
     }
@@ -59,8 +62,24 @@ public final class SteadyLoad implements AutoCloseable {
                     .join()
                     .orThrow();
             refusals.addAndGet(reply.refusals());
-            answers.add(reply.json());
+            answers.add(withoutLateRelease(reply.json(), leg % 3 == 2));
             LockSupport.parkNanos(PAUSE.toNanos());
         }
+    }
+
+    /**
+     * A resend tells what has become of its payment. Nobody acts on these, so that can only be the release of a clean timeout by its
+     * own late check. The rest of the answer is the row.
+     */
+    static JsonNode withoutLateRelease(JsonNode answer, boolean closesARing) {
+        if (!answer.has("resolution") && !answer.has("money")) {
+            return answer;
+        }
+        assertThat(closesARing).as("closes a ring: %s", answer).isFalse();
+        assertThat(Stream.of("/reasons", "/resolution/action", "/resolution/by", "/money"))
+                .as("%s", answer)
+                .map(pointer -> answer.at(pointer).toString())
+                .containsExactly("[\"timeout\"]", "\"release\"", "\"late_check\"", "\"paid\"");
+        return ((ObjectNode) answer.deepCopy()).remove(List.of("resolution", "money"));
     }
 }
