@@ -4,10 +4,17 @@
 parts=()
 
 # Runs a command, with the first argument in front of each line that it prints.
+# Its time, and its last lines if it fails, also go to the file that $summary may name.
 part() {
-  local name=$1 began=$SECONDS status=0
-  "${@:2}" </dev/null 2>&1 | sed -u "s/^/$name: /" || status=$?
-  echo "$name: took $((SECONDS - began)) s, and ended with status $status"
+  local name=$1 began=$SECONDS status=0 output verdict=
+  output=$(mktemp)
+  "${@:2}" </dev/null 2>&1 | sed -u "s/^/$name: /" | tee "$output" || status=$?
+  if ((status)); then
+    verdict='FAILED: '
+    tail -n 20 "$output" | cut -c 1-300 >>"${summary:-/dev/null}"
+  fi
+  rm "$output"
+  echo "$verdict$name: began at $began s, took $((SECONDS - began)) s, and ended with status $status" | tee -a "${summary:-/dev/null}"
   return "$status"
 }
 
