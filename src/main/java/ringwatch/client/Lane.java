@@ -7,6 +7,7 @@ import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.internal.ContextInternal;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread of the client, with its own connection to each node. It picks nodes and retries. */
 final class Lane extends VerticleBase {
-    private static final long TICK_MILLIS = 25;
+    static final long TICK_MILLIS = 25;
     private static final int WINDOW_BYTES = 4 << 20;
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long SPREAD_MILLIS = 1000;
@@ -41,6 +42,9 @@ final class Lane extends VerticleBase {
 
     /** About a millisecond's work. A thread that gets all of that has warm caches, and its answers share packets. */
     static final int MOST_WAITING = 32;
+
+    /** A lane that is behind sends so many calls between two looks at its connections. */
+    static final int MOST_BETWEEN_READS = 256;
 
     private static final int OVERTAKEN = 412;
     private static final int REFUSED = 429;
@@ -151,7 +155,7 @@ final class Lane extends VerticleBase {
      * None waits for company.
      */
     private void sendWaiting() {
-        int count = waitingCount.get();
+        int count = Math.min(waitingCount.get(), MOST_BETWEEN_READS);
         int together = 0;
         for (int i = 0; i < count; i++) {
             var exchange = waiting.remove();
@@ -161,8 +165,13 @@ final class Lane extends VerticleBase {
             together = isSmall ? together + 1 : 0;
         }
         if (waitingCount.addAndGet(-count) > 0) {
-            context.runOnContext(_ -> sendWaiting());
+            afterReading(() -> context.runOnContext(_ -> sendWaiting()));
         }
+    }
+
+    /** Netty reads nothing for up to a second while tasks follow one another, but takes up scheduled ones only after it has read. */
+    private void afterReading(Runnable task) {
+        var _ = ((ContextInternal) context).nettyEventLoop().schedule(task, 0, MILLISECONDS);
     }
 
     /** The next node in turn that is not shunned and is owed a call, or simply the next if all are shunned. */

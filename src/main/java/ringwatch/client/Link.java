@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A frozen node keeps its connections open, so only silence shows it. But silence may also mean a long call. So a
  * silent node is asked for {@code /healthz}, and its calls go elsewhere only when that stays unanswered too.
  *
+ * <p>Time in which the lane itself stood still is no silence. A client that took it for that would drop sound connections, and send
+ * all their calls again, just when it is shortest of time.
+ *
  * <p>It may also be the connection that is dead, as after a firewall has lost its table. So a silent one gets no further
  * call, and the next probe makes a new one.
  *
@@ -39,6 +42,10 @@ final class Link {
     private static final long PROBE_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
     /** A first connection also loads classes and shakes hands. */
     private static final long FIRST_PROBE_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** What lies between two ticks beyond this, the lane has spent without listening. */
+    private static final long LONGEST_TICK_NANOS =
+            Duration.ofMillis(2 * Lane.TICK_MILLIS).toNanos();
 
     private static final long SHUN_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -96,6 +103,7 @@ final class Link {
     /** The one that the last call got, unless it has been given up since. */
     private @Nullable Line line;
 
+    private long tickNanos;
     private long heardNanos;
     private long probedNanos;
     private long shunnedNanos;
@@ -106,7 +114,8 @@ final class Link {
         this.node = new NodeUrl(http, url);
         this.token = token;
         this.clock = clock;
-        shunnedNanos = clock.getAsLong() - SLOW_START_NANOS;
+        tickNanos = clock.getAsLong();
+        shunnedNanos = tickNanos - SLOW_START_NANOS;
     }
 
     URI url() {
@@ -179,6 +188,7 @@ final class Link {
 
     void tick() {
         long nowNanos = clock.getAsLong();
+        leaveOutOwnStall(nowNanos);
         while (!attempts.isEmpty() && nowNanos - attempts.getFirst().startNanos > ATTEMPT_LIMIT_NANOS) {
             attempts.getFirst().expire();
         }
@@ -205,6 +215,13 @@ final class Link {
                 giveUpLine();
             }
         }
+    }
+
+    private void leaveOutOwnStall(long nowNanos) {
+        long stalledNanos = Math.max(0, nowNanos - tickNanos - LONGEST_TICK_NANOS);
+        tickNanos = nowNanos;
+        heardNanos += Math.min(stalledNanos, nowNanos - heardNanos);
+        probedNanos += shunned ? 0 : stalledNanos;
     }
 
     /** The calls that must wait for their answer keep it open for as long as they do. */
