@@ -18,16 +18,15 @@ import ringwatch.tools.audit.ShownAlert;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Follows the feed of alerts during a run, on a thread of its own. An alert's delay runs from when its transfer was due
- * to be sent until it was read here, which is a little more than the promise counts. A transfer that was refused is not
- * saved yet, so its delay runs from the first attempt that may have saved it, or from when its position shows that it
- * was saved at the earliest, if that is later.
+ * Follows the feed of alerts during a run, on a thread of its own. An alert's delay runs from when the attempt that saved
+ * its transfer was sent until it was read here, which is a little more than the promise counts. Of several attempts, that is the first
+ * that may have saved it, unless its position shows that it cannot have been saved until later.
  */
 final class AlertFollower {
     /** Each has a sample of its own, since strong alerts and those of plants would be lost among the accidents. */
     private record Stratum(Reason kind, boolean weak, boolean planted) {}
 
-    /** An alert was read so long after its transfer was due. */
+    /** An alert was read in this millisecond of the run. */
     private record Sighting(int turn, long millis) {}
 
     /** From one page's start to the next's. Each asks every shard, however few alerts it finds. */
@@ -46,8 +45,8 @@ final class AlertFollower {
     /** Of transfers that have no answer yet. The sender bounds those. */
     private final List<Sighting> early = new ArrayList<>();
 
-    /** Of transfers that were refused. They are timed at the end, when all positions are known. */
-    private final List<Sighting> ofRefused = new ArrayList<>();
+    /** Of transfers that were sent again. They are timed at the end, when all positions are known. */
+    private final List<Sighting> ofResent = new ArrayList<>();
 
     private long read;
     private volatile long readThrough = Long.MAX_VALUE;
@@ -76,33 +75,37 @@ final class AlertFollower {
                 Sender.parkUntil(askedNanos + POLL.toNanos());
             }
         }
-        early.forEach(sighting -> delayMillis.recordValue(sighting.millis));
-        timeThoseOfRefused();
+        early.forEach(sighting -> time(sighting, answers.dueMillis(sighting.turn)));
+        timeThoseOfResent();
     }
 
-    private void timeThoseOfRefused() {
-        long[] positions = ofRefused.stream()
+    private void timeThoseOfResent() {
+        long[] positions = ofResent.stream()
                 .mapToLong(sighting -> answers.position(sighting.turn))
                 .sorted()
                 .distinct()
                 .toArray();
         long[] notBefore = answers.notSavedBeforeMillis(positions);
-        for (var sighting : ofRefused) {
+        for (var sighting : ofResent) {
             long byPosition = notBefore[Arrays.binarySearch(positions, answers.position(sighting.turn))];
-            long unsavedMillis =
-                    Math.max(answers.refusedMillis(sighting.turn), byPosition - answers.dueMillis(sighting.turn));
-            delayMillis.recordValue(Math.max(0, sighting.millis - unsavedMillis));
+            time(sighting, Math.max(answers.sentMillis(sighting.turn), byPosition));
         }
     }
 
     private boolean timesIfAnswered(Sighting sighting) {
-        int refusedMillis = answers.refusedMillis(sighting.turn);
-        if (refusedMillis == 0) {
-            delayMillis.recordValue(sighting.millis);
-        } else if (refusedMillis > 0) {
-            ofRefused.add(sighting);
+        int sentMillis = answers.sentMillis(sighting.turn);
+        if (sentMillis < 0) {
+            return false;
+        } else if (answers.wasResent(sighting.turn)) {
+            ofResent.add(sighting);
+        } else {
+            time(sighting, sentMillis);
         }
-        return refusedMillis >= 0;
+        return true;
+    }
+
+    private void time(Sighting sighting, long sinceMillis) {
+        delayMillis.recordValue(Math.max(0, sighting.millis - sinceMillis));
     }
 
     /** A feed that cannot be read during the run shows as late alerts. Only at the end is it a failure. */
@@ -140,8 +143,7 @@ final class AlertFollower {
             wrong.unless(
                     answers.onAlert(turn, alert.kind(), alert.weak()),
                     () -> "alert " + alert.id() + " was raised twice");
-            long delayNanos = Math.max(0, nowNanos - startNanos - answers.schedule.dueNanos(turn));
-            early.add(new Sighting(turn, delayNanos / 1_000_000));
+            early.add(new Sighting(turn, (nowNanos - startNanos) / 1_000_000));
             var stratum = new Stratum(alert.kind(), alert.weak(), answers.meridian.isPlanted(index.getAsLong()));
             samples.computeIfAbsent(stratum, _ -> new Sample<>(SAMPLE_OF_EACH_KIND))
                     .offer(alert);

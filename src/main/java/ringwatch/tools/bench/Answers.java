@@ -11,7 +11,7 @@ import ringwatch.tools.generate.Leg;
 import ringwatch.tools.generate.Meridian;
 
 /**
- * What came back for each turn of a run, in fourteen bytes. A cell has one writer, and most are read only once the run has ended.
+ * What came back for each turn of a run, in twenty bytes. A cell has one writer, and most are read only once the run has ended.
  */
 final class Answers {
     final Meridian meridian;
@@ -21,8 +21,8 @@ final class Answers {
     private final int[] reasons;
     private final int[] alerted;
 
-    /** One more than {@link #refusedMillis}. */
-    private final char[] refused;
+    /** One more than {@link #sentMillis}, and negative if it was sent again. */
+    private final int[] sent;
 
     Answers(Meridian meridian, Schedule schedule) {
         this.meridian = meridian;
@@ -30,7 +30,7 @@ final class Answers {
         positions = new long[schedule.turns()];
         reasons = new int[schedule.turns()];
         alerted = new int[schedule.turns()];
-        refused = new char[schedule.turns()];
+        sent = new int[schedule.turns()];
     }
 
     void onRow(int turn, long position, int rowReasons) {
@@ -38,16 +38,20 @@ final class Answers {
         reasons[turn] = rowReasons;
     }
 
-    void onEnded(int turn, long refusedMillis) {
-        refused[turn] = (char) Math.min(refusedMillis + 1, Character.MAX_VALUE);
+    void onEnded(int turn, long sentMillis, boolean wasResent) {
+        sent[turn] = Math.toIntExact(wasResent ? -1 - sentMillis : 1 + sentMillis);
     }
 
     /**
-     * For how long a transfer whose request was refused had certainly not been saved, and else 0. It is negative until
+     * The millisecond of the run in which the first attempt left that may have saved a transfer. It is negative until
      * the calling thread can see that its request has ended.
      */
-    int refusedMillis(int turn) {
-        return refused[turn] - 1;
+    int sentMillis(int turn) {
+        return Math.abs(sent[turn]) - 1;
+    }
+
+    boolean wasResent(int turn) {
+        return sent[turn] < 0;
     }
 
     /**
@@ -60,7 +64,7 @@ final class Answers {
             int found = Arrays.binarySearch(risingPositions, positions[turn]);
             int at = found < 0 ? -found - 1 : found;
             if (at < millis.length) {
-                millis[at] = Math.max(millis[at], dueMillis(turn) + Math.max(0, refusedMillis(turn)));
+                millis[at] = Math.max(millis[at], sentMillis(turn));
             }
         });
         Arrays.parallelPrefix(millis, Math::max);

@@ -113,13 +113,15 @@ public final class BenchCommand implements Callable<Integer> {
         var settings = ClientSettings.of(dir.folder()).withThreads(threads).withRetryFor(RETRY_FOR);
         try (var series = new PrintWriter(csv == null ? Writer.nullWriter() : Files.newBufferedWriter(csv), true);
                 var client = new RingwatchClient(settings);
+                // Behind the transfers, the feed of alerts would be as late as their sender is.
+                var reader = new RingwatchClient(settings.withThreads(1));
                 var banks = asBanks ? Banks.create(client) : Banks.none(client)) {
             note("tokens");
             series.println(Second.CSV_HEADER);
-            var records = new Records(client, dir.folder().config().currency());
+            var records = new Records(reader, dir.folder().config().currency());
             checkLoaded(records);
             if (warmUp == 0) {
-                ClientWarmUp.run(records, workload.meridian(), settings);
+                ClientWarmUp.run(new Records(client, records.currency()), workload.meridian(), settings);
             }
             if (search) {
                 RateSearch.highest(rate, next -> passesWhileRight(run(records, banks, next, series)));

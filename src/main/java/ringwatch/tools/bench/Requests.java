@@ -80,10 +80,10 @@ final class Requests implements AutoCloseable {
             var bodies = IntStream.range(firstTurn, firstTurn + schedule.lines())
                     .mapToObj(this::body)
                     .toList();
-            return () -> records.client().submitLines(bodies);
+            return () -> banks.client().submitLines(bodies);
         }
         var call = banks.sign(Call.transfers(Call.JSON, body(firstTurn)), meridian, schedule.liveIndex(firstTurn));
-        return () -> records.client().call(call);
+        return () -> banks.client().call(call);
     }
 
     private byte[] body(int turn) {

@@ -127,15 +127,16 @@ final class Sender {
     }
 
     private void send(int firstTurn, Requests.Request request) {
+        long calledNanos = System.nanoTime() - startNanos;
         CompletableFuture<?> _ = request.get()
-                .thenAccept(reply -> onReply(firstTurn, reply))
+                .thenAccept(reply -> onReply(firstTurn, calledNanos, reply))
                 .exceptionally(failure -> onFailure(firstTurn, failure));
     }
 
     /** A row, or null where the cluster gave none. */
     private record Line(long position, @Nullable Decision decision, int reasons) {}
 
-    private void onReply(int firstTurn, Reply reply) {
+    private void onReply(int firstTurn, long calledNanos, Reply reply) {
         long latencyNanos = System.nanoTime() - startNanos - schedule.dueNanos(firstTurn);
         var bodies =
                 schedule.lines() == 1 ? List.of(reply.json()) : reply.orThrow().lines();
@@ -145,7 +146,7 @@ final class Sender {
                     body,
                     schedule.lines() == 1 ? reply.status() : body.path("status").asInt(0)));
         }
-        record(firstTurn, latencyNanos, reply, lines);
+        record(firstTurn, calledNanos, latencyNanos, reply, lines);
     }
 
     private Line line(JsonNode body, int status) {
@@ -159,7 +160,8 @@ final class Sender {
                 Reasons.of(body));
     }
 
-    private synchronized void record(int firstTurn, long latencyNanos, Reply reply, List<Line> lines) {
+    private synchronized void record(
+            int firstTurn, long calledNanos, long latencyNanos, Reply reply, List<Line> lines) {
         for (var figures : figuresOf(firstTurn)) {
             figures.onRequest(reply.refusals(), reply.retries());
             for (var line : lines) {
@@ -173,8 +175,7 @@ final class Sender {
         for (int i = 0; i < lines.size(); i++) {
             answers.onRow(firstTurn + i, lines.get(i).position, lines.get(i).reasons);
             answers.onEnded(
-                    firstTurn + i,
-                    reply.refusals() > 0 ? Math.max(1, reply.unsavedNanos().get(i) / 1_000_000) : 0);
+                    firstTurn + i, (calledNanos + reply.unsavedNanos().get(i)) / 1_000_000, reply.retries() > 0);
         }
         onEnded();
     }
@@ -183,9 +184,9 @@ final class Sender {
         errors.add(String.valueOf(failure.getMessage()));
         figuresOf(firstTurn).forEach(figures -> figures.onUndecided(schedule.lines()));
         // A later turn may resend one of these, and raise its alerts.
-        long waitedMillis = (System.nanoTime() - startNanos - schedule.dueNanos(firstTurn)) / 1_000_000;
+        long nowMillis = (System.nanoTime() - startNanos) / 1_000_000;
         for (int i = 0; i < schedule.lines(); i++) {
-            answers.onEnded(firstTurn + i, waitedMillis);
+            answers.onEnded(firstTurn + i, nowMillis, true);
         }
         onEnded();
         return null;

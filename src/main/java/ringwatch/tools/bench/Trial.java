@@ -67,7 +67,7 @@ public final class Trial {
         long startNanos = Math.max(System.nanoTime(), calledNanos + delay.toNanos());
         var sender = new Sender(requests, answers, startNanos, errors);
         var follower = new AlertFollower(records, answers, alertsBefore, startNanos, wrong);
-        long refusedEarlier = records.client().refusals();
+        long refusedEarlier = banks.client().refusals();
         var sending = CompletableFuture.supplyAsync(() -> sender.run(giveUpBehind), OWN_THREAD);
         var following = CompletableFuture.runAsync(follower::run, OWN_THREAD);
         var seconds = watch(sender, sending, startNanos, refusedEarlier, progress);
@@ -141,7 +141,7 @@ public final class Trial {
             isLast = sending.isDone();
             boolean warmUp = number <= answers.schedule.warmUp().toSeconds();
             long sent = sender.sent();
-            long refused = records.client().refusals();
+            long refused = banks.client().refusals();
             seconds.add(new Second(
                     number,
                     warmUp,

@@ -23,8 +23,8 @@ class AnswersTest {
                 .containsExactly(answers.dueMillis(1), answers.dueMillis(2) + 22_000);
     }
 
-    private void answer(int turn, long position, long refusedMillis) {
+    private void answer(int turn, long position, long unsavedMillis) {
         answers.onRow(turn, position, 0);
-        answers.onEnded(turn, refusedMillis);
+        answers.onEnded(turn, answers.dueMillis(turn) + unsavedMillis, unsavedMillis > 0);
     }
 }
