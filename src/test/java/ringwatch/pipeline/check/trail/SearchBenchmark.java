@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Policy;
 import ringwatch.base.model.Reason;
@@ -69,11 +73,12 @@ public final class SearchBenchmark {
     private final MeridianGraph graph;
     private final ModelledTime time = new ModelledTime((double) PER_MILLI / NODES);
     private final OneProcessReads.Node node = new OneProcessReads.Node();
-    private final Policy policy;
     private final Checks checks;
     private final Filters filters;
     private final LogTail tail;
     private final CachingNode lists;
+    private Policy policy;
+    private LongFunction<Event> act;
     private int notices;
     private double savedAt;
     private double announcedAt;
@@ -105,7 +110,10 @@ public final class SearchBenchmark {
         savedAt = time.now() + LEAD_MILLIS;
     }
 
-    /** Takes a folder for the graph, a seed, a scale, and then the number of transfers to judge in each stage. */
+    /**
+     * Takes a folder for the graph, a seed, a scale, and then the number of transfers to judge in each stage. Between stages,
+     * {@code flag=A} makes account number A a mule, and {@code keep=N} forgets all but the last N transfers, and erases none.
+     */
     public static void main(String[] args) {
         var meridian = new Meridian(Long.parseLong(args[1]), Double.parseDouble(args[2]));
         var graph = new MeridianGraph(meridian, Path.of(args[0]));
@@ -115,6 +123,10 @@ public final class SearchBenchmark {
         try (var facts = new MeridianFacts(graph, factFolder)) {
             var benchmark = new SearchBenchmark(graph, facts, own.resolve("mules"));
             for (int stage = 3; stage < args.length; stage++) {
+                if (args[stage].contains("=")) {
+                    benchmark.prepareAct(args[stage]);
+                    continue;
+                }
                 long readsBefore = graph.diskReads();
                 var report = benchmark.run(Integer.parseInt(args[stage]));
                 report.print();
@@ -124,6 +136,13 @@ public final class SearchBenchmark {
                         graph.memory().getFirst());
             }
         }
+    }
+
+    private void prepareAct(String word) {
+        long number = Long.parseLong(word.substring(word.indexOf('=') + 1));
+        act = position -> word.startsWith("flag")
+                ? new Event.Flagged(graph.meridian.account(number), Flag.MULE, false)
+                : new Event.Forgot(new Cutoff(position, position - number, 0, 0, 0, 0, 0));
     }
 
     private CheckReport run(int transfers) {
@@ -146,7 +165,8 @@ public final class SearchBenchmark {
         savedAt += ENTRY_MILLIS;
         announcedAt = Math.max(announcedAt, savedAt + new Luck(-first, savedAt).tripThroughLog());
         time.at(savedAt, () -> save(first, through, events));
-        time.at(announcedAt, () -> announce(through, events));
+        var announced = act == null ? events : withAct(events, through);
+        time.at(announcedAt, () -> announce(through, announced));
         for (var saved : events) {
             tellOfNeighbours(saved);
             if (report != null && isOurs(saved)) {
@@ -154,6 +174,14 @@ public final class SearchBenchmark {
             }
         }
         time.runUntil(savedAt - LEAD_MILLIS);
+    }
+
+    /** It shares its position with the entry's last transfer. */
+    private List<Saved> withAct(List<Saved> events, long position) {
+        var saved = new Saved(position, act.apply(position));
+        act = null;
+        policy = policy.after(saved);
+        return Stream.concat(events.stream(), Stream.of(saved)).toList();
     }
 
     /** The node that takes a transfer tells all others. */
@@ -191,6 +219,9 @@ public final class SearchBenchmark {
         checks.all().forEach(check -> check.onNotice(through, events, background));
         checks.all().forEach(check -> check.onAnnounced(through, events, background));
         lists.onAnnounced(through, events);
+        if (!events.isEmpty() && events.getLast().event() instanceof Event.Forgot(var cutoff)) {
+            checks.all().forEach(check -> check.onForgot(cutoff, background));
+        }
         if (++notices % (1000 / ENTRY_MILLIS) == 0) {
             lists.step(Integer.MAX_VALUE);
         }
@@ -234,7 +265,7 @@ public final class SearchBenchmark {
             Meter meter,
             Consumer<Reason> onWeak,
             Consumer<Optional<Evidence>> done) {
-        var atBase = new Subject(base, subject.transfer(), policy);
+        var atBase = new Subject(base, subject.transfer(), subject.policy());
         double dueAt = arrivedAt + BUDGET_MILLIS;
         var unsaved = meter.job(dueAt, arrivedAt - BASE_AGE_MILLIS);
         var early = meter.job(dueAt, arrivedAt - BASE_AGE_MILLIS);
