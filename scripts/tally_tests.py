@@ -36,7 +36,7 @@ for case in (case for suite in suites for case in suite.iter("testcase")):
     if result != "passed":
         print(f"{result}: {case.attrib['classname']}.{case.attrib['name']}")
     if failures and counts["failed"] <= MOST_EXPLAINED:
-        for line in explanation(failures[0].text or failures[0].get("message", "")):
+        for line in explanation(failures[0].text or failures[0].attrib.get("message", "")):
             print("    " + line[:WIDTH])
 
 print(f"{counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
