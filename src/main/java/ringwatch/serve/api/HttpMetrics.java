@@ -3,11 +3,11 @@ package ringwatch.serve.api;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import org.jspecify.annotations.Nullable;
+import ringwatch.serve.metrics.Meters;
 
 /** What the server tells Prometheus of itself. Labels are route templates, so no client can add a series. */
 final class HttpMetrics {
@@ -20,25 +20,18 @@ final class HttpMetrics {
     private volatile @Nullable Series last;
 
     HttpMetrics(PrometheusRegistry registry, Budget budget) {
-        replies = Counter.builder()
-                .name("ringwatch_http_replies_total")
-                .help("Replies, by route and status")
-                .labelNames("route", "status")
-                .withoutExemplars()
-                .register(registry);
-        seconds = Histogram.builder()
-                .name("ringwatch_http_handling_seconds")
-                .help("Time from a request having been read to its reply being ready")
-                .labelNames("route")
-                .classicOnly()
-                .classicUpperBounds(0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.5, 2, 10)
-                .withoutExemplars()
-                .register(registry);
-        GaugeWithCallback.builder()
-                .name("ringwatch_http_free_memory_bytes")
-                .help("What is left of the memory for open requests and unsent replies")
-                .callback(gauge -> gauge.call((double) budget.freeBytes()))
-                .register(registry);
+        var meters = new Meters(registry);
+        replies = meters.counter("ringwatch_http_replies_total", "Replies, by route and status", "route", "status");
+        double[] bounds = {0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.5, 2, 10};
+        seconds = meters.histogram(
+                "ringwatch_http_handling_seconds",
+                "Time from a request having been read to its reply being ready",
+                "route",
+                bounds);
+        meters.gauge(
+                "ringwatch_http_free_memory_bytes",
+                "What is left of the memory for open requests and unsent replies",
+                budget::freeBytes);
     }
 
     void onReply(String route, int status, boolean handled, long arrivedNanos) {

@@ -2,7 +2,6 @@ package ringwatch.serve.metrics;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -234,10 +233,6 @@ public final class Gauges {
     }
 
     private void add(String name, String help, DoubleSupplier value) {
-        GaugeWithCallback.builder()
-                .name("ringwatch_" + name)
-                .help(help)
-                .callback(gauge -> gauge.call(value.getAsDouble()))
-                .register(registry);
+        new Meters(registry).gauge("ringwatch_" + name, help, value);
     }
 }

@@ -2,7 +2,6 @@ package ringwatch.serve.metrics;
 
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.EnumMap;
@@ -19,25 +18,22 @@ public final class Stages implements Dispatcher.Observer {
     private final Tally<Timeline.Cause> timeouts;
 
     public Stages(PrometheusRegistry registry) {
-        var seconds = Histogram.builder()
-                .name("ringwatch_stage_seconds")
-                .help("Time that this node's transfers spent in each stage, and time to answer a whole request")
-                .labelNames("stage")
-                .classicOnly()
-                .classicUpperBounds(0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.5, 2)
-                .withoutExemplars()
-                .register(registry);
+        var meters = new Meters(registry);
+        double[] bounds = {0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.5, 2};
+        var seconds = meters.histogram(
+                "ringwatch_stage_seconds",
+                "Time that this node's transfers spent in each stage, and time to answer a whole request",
+                "stage",
+                bounds);
         for (var stage : Timeline.Stage.values()) {
             stages.put(stage, seconds.labelValues(stage.name().toLowerCase(Locale.ROOT)));
         }
         whole = seconds.labelValues("whole");
-        headStarts = Counter.builder()
-                .name("ringwatch_head_starts_total")
-                .help("This node's decided transfers whose searches began before their notice")
-                .withoutExemplars()
-                .register(registry);
+        headStarts = meters.counter(
+                "ringwatch_head_starts_total",
+                "This node's decided transfers whose searches began before their notice");
         timeouts = new Tally<>(
-                registry,
+                meters,
                 "ringwatch_timeouts_total",
                 "This node's transfers that timed out, by where most of their time went",
                 "cause",

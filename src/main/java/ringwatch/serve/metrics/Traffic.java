@@ -2,7 +2,6 @@ package ringwatch.serve.metrics;
 
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
 import java.util.List;
@@ -50,27 +49,27 @@ public final class Traffic {
     public Traffic(PrometheusRegistry registry, Loop loop, Stages stages) {
         this.loop = loop;
         this.stages = stages;
+        var meters = new Meters(registry);
         decisions = new Tally<>(
-                registry, "ringwatch_decisions_total", "Rows of the whole cluster", "decision", Decision.values());
+                meters, "ringwatch_decisions_total", "Rows of the whole cluster", "decision", Decision.values());
         reasons = new Tally<>(
-                registry,
+                meters,
                 "ringwatch_reasons_total",
                 "Strong reasons in the rows of the whole cluster, timeouts among them",
                 "reason",
                 Reason.values());
         answers = new Tally<>(
-                registry,
+                meters,
                 "ringwatch_answers_total",
                 "Transfers sent to this node, by what they were told",
                 "outcome",
                 Answer.values());
-        refusals = counter(registry, "ringwatch_refusals_total", "Transfers that this node refused", "cause");
-        alerts = counter(registry, "ringwatch_alerts_total", "Alerts of the whole cluster", "kind", "strength");
-        GaugeWithCallback.builder()
-                .name("ringwatch_open_transfer_requests")
-                .help("Requests of transfers that this node has read and not yet answered")
-                .callback(gauge -> gauge.call(openRequests.doubleValue()))
-                .register(registry);
+        refusals = meters.counter("ringwatch_refusals_total", "Transfers that this node refused", "cause");
+        alerts = meters.counter("ringwatch_alerts_total", "Alerts of the whole cluster", "kind", "strength");
+        meters.gauge(
+                "ringwatch_open_transfer_requests",
+                "Requests of transfers that this node has read and not yet answered",
+                openRequests::doubleValue);
     }
 
     /** Not for a replay, which would count the past again. */
@@ -167,14 +166,5 @@ public final class Traffic {
             stages.onAnswered(loop.nowNanos() - arrivedNanos);
         }
         return outcomes;
-    }
-
-    private static Counter counter(PrometheusRegistry registry, String name, String help, String... labels) {
-        return Counter.builder()
-                .name(name)
-                .help(help)
-                .labelNames(labels)
-                .withoutExemplars()
-                .register(registry);
     }
 }

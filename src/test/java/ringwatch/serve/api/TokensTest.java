@@ -21,7 +21,8 @@ import ringwatch.base.model.Member;
 import ringwatch.cluster.mesh.HardChecks;
 import ringwatch.cluster.uplink.Outbox;
 import ringwatch.pipeline.ingest.Receipt;
-import ringwatch.serve.metrics.HardCheckMetrics;
+import ringwatch.serve.metrics.Meters;
+import ringwatch.serve.metrics.PartMetrics;
 import ringwatch.serve.query.Read;
 
 class TokensTest {
@@ -63,11 +64,12 @@ class TokensTest {
 
     @Test
     void theMetricsNameBanksOnlyToStaffAndGiveOthersTheSums() {
-        HardCheckMetrics.show(
-                served.metrics,
-                () -> List.of(
-                        new HardChecks("north", 1, false, List.of()), new HardChecks("south", 9, true, List.of())),
-                () -> Map.of("north", 2L, "south", 30L));
+        new PartMetrics(new Meters(served.metrics))
+                .showHardChecks(
+                        () -> List.of(
+                                new HardChecks("north", 1, false, List.of()),
+                                new HardChecks("south", 9, true, List.of())),
+                        () -> Map.of("north", 2L, "south", 30L));
 
         for (var token : List.of("", "guess", node.know("north", Grant.Role.BANK))) {
             assertThat(admin.with(token).get("/metrics").body())
