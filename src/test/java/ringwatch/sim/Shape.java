@@ -103,7 +103,8 @@ record Shape(
                 usual.groupsOfThree(),
                 usual.currentNamesOnly(),
                 usual.lineage(),
-                format);
+                format,
+                null);
     }
 
     ClusterConfig restoredConfig(long keySeed, Horizon fork) {

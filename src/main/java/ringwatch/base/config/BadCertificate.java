@@ -1,12 +1,9 @@
 package ringwatch.base.config;
 
-import java.io.Serial;
 import java.nio.file.Path;
 
 /** A file for TLS cannot be used. The message names it, and says why. */
 public final class BadCertificate extends IllegalArgumentException {
-    @Serial
-    private static final long serialVersionUID = 1;
 
     BadCertificate(Path file, String fault) {
         super(file + " " + fault);

@@ -65,38 +65,6 @@ public record ClusterConfig(
         }
     }
 
-    /** With the usual deadline. */
-    public ClusterConfig(
-            UUID id,
-            long keySeed,
-            int shards,
-            Currency currency,
-            ZoneId zone,
-            List<Member> members,
-            String adminTokenHash,
-            Duration rebuildAfter,
-            @Nullable UUID restoredFrom,
-            @Nullable Boolean groupsOfThree,
-            @Nullable Boolean currentNamesOnly,
-            Lineage lineage,
-            @Nullable Integer createdInFormat) {
-        this(
-                id,
-                keySeed,
-                shards,
-                currency,
-                zone,
-                members,
-                adminTokenHash,
-                rebuildAfter,
-                restoredFrom,
-                groupsOfThree,
-                currentNamesOnly,
-                lineage,
-                createdInFormat,
-                null);
-    }
-
     /** A new cluster. */
     public ClusterConfig(
             UUID id,
@@ -121,7 +89,8 @@ public record ClusterConfig(
                 true,
                 restoredFrom == null,
                 Lineage.NONE,
-                Formats.NEWEST);
+                Formats.NEWEST,
+                null);
     }
 
     /** A cluster with no past. */
@@ -147,21 +116,8 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withDeadline(Deadline deadline) {
-        return new ClusterConfig(
-                id,
-                keySeed,
-                shards,
-                currency,
-                zone,
-                members,
-                adminTokenHash,
-                rebuildAfter,
-                restoredFrom,
-                groupsOfThree,
-                currentNamesOnly,
-                lineage,
-                createdInFormat,
-                deadline.equals(Deadline.USUAL) ? null : deadline.length());
+        var length = deadline.equals(Deadline.USUAL) ? null : deadline.length();
+        return with(members, adminTokenHash, currentNamesOnly, lineage, length);
     }
 
     public boolean mayHaveOldNames() {
@@ -194,61 +150,34 @@ public record ClusterConfig(
                 .distinct()
                 .map(member -> member.in(null))
                 .toList();
-        return new ClusterConfig(
-                id,
-                keySeed,
-                shards,
-                currency,
-                zone,
-                all,
-                adminTokenHash,
-                rebuildAfter,
-                restoredFrom,
-                groupsOfThree,
-                currentNamesOnly,
-                lineage,
-                createdInFormat,
-                longDeadline);
-    }
-
-    public ClusterConfig withLineage(Lineage newLineage) {
-        return inheriting(newLineage, currentNamesOnly);
+        return with(all, adminTokenHash, currentNamesOnly, lineage, longDeadline);
     }
 
     /** With what a backup says of its past. */
     public ClusterConfig inheriting(Lineage newLineage, @Nullable Boolean hasCurrentNamesOnly) {
-        return new ClusterConfig(
-                id,
-                keySeed,
-                shards,
-                currency,
-                zone,
-                members,
-                adminTokenHash,
-                rebuildAfter,
-                restoredFrom,
-                groupsOfThree,
-                hasCurrentNamesOnly,
-                newLineage,
-                createdInFormat,
-                longDeadline);
+        return with(members, adminTokenHash, hasCurrentNamesOnly, newLineage, longDeadline);
     }
 
     public ClusterConfig withAdminTokenHash(String hash) {
+        return with(members, hash, currentNamesOnly, lineage, longDeadline);
+    }
+
+    private ClusterConfig with(
+            List<Member> nodes, String hash, @Nullable Boolean namesOnly, Lineage past, @Nullable Duration length) {
         return new ClusterConfig(
                 id,
                 keySeed,
                 shards,
                 currency,
                 zone,
-                members,
+                nodes,
                 hash,
                 rebuildAfter,
                 restoredFrom,
                 groupsOfThree,
-                currentNamesOnly,
-                lineage,
+                namesOnly,
+                past,
                 createdInFormat,
-                longDeadline);
+                length);
     }
 }

@@ -158,42 +158,16 @@ public record Action(
     }
 
     public static Action opening(Alert weak, String by, long atMicros, String why) {
-        return new Action(
-                Target.TRANSFER,
-                weak.transfer(),
-                Verb.OPEN_CASE,
-                by,
-                atMicros,
-                why,
-                0,
-                weak.number(),
-                weak,
-                0,
-                "",
-                0,
-                "",
-                List.of(),
-                null);
+        return new Action(Target.TRANSFER, weak.transfer(), Verb.OPEN_CASE, by, atMicros, why, 0, weak.number())
+                .with(draft -> draft.opened = weak);
     }
 
     /** As before format 6: it raises its alert, in a case of its own. */
     public static Action reporting(Transfer transfer, long position, String by, long atMicros, String why) {
-        return new Action(
-                Target.TRANSFER,
-                transfer.id(),
-                Verb.REPORT,
-                by,
-                atMicros,
-                why,
-                0,
-                0,
-                Alert.ofReport(transfer, position, false),
-                position,
-                "",
-                transfer.amountMinor(),
-                "",
-                List.of(),
-                null);
+        return new Action(Target.TRANSFER, transfer.id(), Verb.REPORT, by, atMicros, why, 0, 0)
+                .forTransferAt(position)
+                .ofAmount(transfer.amountMinor())
+                .with(draft -> draft.opened = Alert.ofReport(transfer, position, false));
     }
 
     /** Makes a report one that counts against its payee. It raises no alert if an earlier report of its transfer has. */

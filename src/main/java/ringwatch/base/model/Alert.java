@@ -34,32 +34,6 @@ public record Alert(
     /** A payment that brought traced money to an account where some rests, and that account's bank. */
     public record Arrival(String bank, Name account, long amountMinor, long timeMicros) {}
 
-    /** As before format 7. */
-    public Alert(
-            long number,
-            Name transfer,
-            long position,
-            long amountMinor,
-            Evidence evidence,
-            long announcedThrough,
-            long madeAtMicros,
-            boolean ofPayee,
-            boolean watched,
-            List<Arrival> arrivals) {
-        this(
-                number,
-                transfer,
-                position,
-                amountMinor,
-                evidence,
-                announcedThrough,
-                madeAtMicros,
-                ofPayee,
-                watched,
-                arrivals,
-                false);
-    }
-
     /** As before format 6. */
     public Alert(
             long number,
@@ -79,7 +53,8 @@ public record Alert(
                 madeAtMicros,
                 false,
                 false,
-                List.of());
+                List.of(),
+                false);
     }
 
     /** Its number and its times are those of the place in the log at which the report is saved. */
@@ -90,53 +65,26 @@ public record Alert(
                 Stream.of(transfer.payer(), transfer.payee()).distinct().toList(),
                 List.of(),
                 position);
-        return new Alert(0, transfer.id(), position, transfer.amountMinor(), evidence, 0, 0, ofPayee, false, List.of());
+        long amount = transfer.amountMinor();
+        return new Alert(0, transfer.id(), position, amount, evidence, 0, 0, ofPayee, false, List.of(), false);
     }
 
     /** Of a report, from format 7 on. */
     public Alert apartFromNamesakes() {
-        return new Alert(
-                number,
-                transfer,
-                position,
-                amountMinor,
-                evidence,
-                announcedThrough,
-                madeAtMicros,
-                ofPayee,
-                watched,
-                arrivals,
-                !ofPayee);
+        return copy(number, announcedThrough, madeAtMicros, arrivals, !ofPayee);
     }
 
     public Alert with(List<Arrival> traced) {
-        return new Alert(
-                number,
-                transfer,
-                position,
-                amountMinor,
-                evidence,
-                announcedThrough,
-                madeAtMicros,
-                ofPayee,
-                watched,
-                traced,
-                ofPosition);
+        return copy(number, announcedThrough, madeAtMicros, traced, ofPosition);
     }
 
     public Alert raisedAs(long place, long announced, long atMicros) {
+        return copy(place, announced, atMicros, arrivals, ofPosition);
+    }
+
+    private Alert copy(long place, long announced, long at, List<Arrival> traced, boolean isApart) {
         return new Alert(
-                place,
-                transfer,
-                position,
-                amountMinor,
-                evidence,
-                announced,
-                atMicros,
-                ofPayee,
-                watched,
-                arrivals,
-                ofPosition);
+                place, transfer, position, amountMinor, evidence, announced, at, ofPayee, watched, traced, isApart);
     }
 
     public String id() {

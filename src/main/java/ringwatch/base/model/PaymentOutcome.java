@@ -49,22 +49,14 @@ public record PaymentOutcome(
     }
 
     public PaymentOutcome at(long micros) {
-        return new PaymentOutcome(
-                transfer,
-                transferPosition,
-                kind,
-                returnId,
-                amountMinor,
-                reason,
-                undoes,
-                by,
-                micros,
-                paysMinor,
-                message,
-                keptMinor);
+        return with(undoes, micros, paysMinor);
     }
 
     public PaymentOutcome withEffect(boolean isUndoing, long paidMinor) {
+        return with(isUndoing, atMicros, paidMinor);
+    }
+
+    private PaymentOutcome with(boolean isUndoing, long micros, long paidMinor) {
         return new PaymentOutcome(
                 transfer,
                 transferPosition,
@@ -74,7 +66,7 @@ public record PaymentOutcome(
                 reason,
                 isUndoing,
                 by,
-                atMicros,
+                micros,
                 paidMinor,
                 message,
                 keptMinor);

@@ -76,6 +76,7 @@ public final class Alerted implements Change {
                 madeAtMicros,
                 false,
                 watched,
-                List.of());
+                List.of(),
+                false);
     }
 }

@@ -62,7 +62,8 @@ class ClusterFolderTest {
                         true,
                         true,
                         Lineage.NONE,
-                        4),
+                        4,
+                        null),
                 false);
         assertThat(dir.resolve("cluster.json")).content().contains("\"format\" : 4");
 

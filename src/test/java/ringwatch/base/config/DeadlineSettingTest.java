@@ -34,7 +34,7 @@ class DeadlineSettingTest {
         new ClusterFolder(dir).replaceAdminToken();
 
         var config = new ClusterFolder(dir).config();
-        assertThat(config.withLineage(Lineage.NONE).knowing(List.of()).deadline())
+        assertThat(config.inheriting(Lineage.NONE, true).knowing(List.of()).deadline())
                 .isEqualTo(deadline);
     }
 

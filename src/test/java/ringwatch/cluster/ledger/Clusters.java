@@ -29,6 +29,7 @@ public final class Clusters {
                 true,
                 true,
                 Lineage.NONE,
-                format);
+                format,
+                null);
     }
 }

@@ -71,6 +71,7 @@ class CursorsTest {
                 true,
                 false,
                 new Lineage(List.of(new Lineage.Fork("aaaaaaaa", 10, 0, 10))),
+                null,
                 null);
         var cursors = Cursors.of(config.withAdminTokenHash("another").lineage(), Lineage.Fork::rows);
 

@@ -68,7 +68,8 @@ final class Served implements AutoCloseable {
                 true,
                 true,
                 CONFIG.lineage(),
-                format);
+                format,
+                null);
         return new Served(config, node, Optional.empty(), Limits.DEFAULT);
     }
 

@@ -79,7 +79,8 @@ class RestoredFeedsIT {
         try (var second = up("second", "--restore", backup)) {
             second.run("down").succeeded();
             var folder = second.folder();
-            folder.complete(folder.config().withLineage(Lineage.NONE), false);
+            folder.complete(
+                    folder.config().inheriting(Lineage.NONE, folder.config().currentNamesOnly()), false);
             second.restart();
             addToEveryFeed(second, "B");
             addToEveryFeed(second, "C");
