@@ -29,7 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The rules {@code actions}, {@code min_amounts} and {@code banks}, as users write them and are shown them. Inside them, null is absent. */
 public final class ReasonRulesJson {
-    public static final List<String> NAMES = List.of(ACTIONS, MIN_AMOUNTS, BANKS);
 
     /** Each check that is still owed takes the rules into a checkpoint. */
     private static final int MAX_BANKS = 500;

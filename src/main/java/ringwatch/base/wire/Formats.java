@@ -21,10 +21,6 @@ public record Formats(int oldest, int newest) {
         return format;
     }
 
-    public boolean includes(int format) {
-        return oldest <= format && format <= newest;
-    }
-
     public boolean overlaps(Formats other) {
         return oldest <= other.newest && other.oldest <= newest;
     }

@@ -2,7 +2,6 @@ package ringwatch.base.wire;
 
 /** Sound bytes that a later release wrote. They are no damage, and must be left as they are. */
 public final class NewerFormat extends IllegalArgumentException {
-    private static final long serialVersionUID = 1;
 
     private final int format;
 

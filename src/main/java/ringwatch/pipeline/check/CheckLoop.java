@@ -105,10 +105,6 @@ final class CheckLoop {
         return Math.max(delayNanos(), waitingInTime.get() * checkNanos());
     }
 
-    boolean isOn(Loop other) {
-        return loop.equals(other);
-    }
-
     boolean hasLate() {
         return hasLate;
     }

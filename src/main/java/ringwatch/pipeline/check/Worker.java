@@ -228,16 +228,6 @@ public final class Worker {
         return null;
     }
 
-    /** From any thread: how long work has been waiting for one of the quick loops. */
-    public long delayNanos(Loop quick) {
-        for (var checkLoop : loops) {
-            if (checkLoop.isOn(quick)) {
-                return checkLoop.delayNanos();
-            }
-        }
-        return quick.queueDelayNanos();
-    }
-
     /** So many checks are a turn's work for a loop. */
     int lotSize() {
         return loops.isEmpty() ? LOT_OF_UNKNOWN_CHECKS : loops.get(turn).checksPerTurn();

@@ -45,9 +45,6 @@ public final class Checkpointer {
 
     /** A checkpoint is due after this time, or when the edges that are only on the heap take this much. Piles may take more from the account. */
     public record Pace(Duration every, long recentBytes, HeapAccount heap) {
-        public Pace(Duration every, long recentBytes) {
-            this(every, recentBytes, new HeapAccount(0));
-        }
 
         long recentBytesToHurry() {
             return 3 * recentBytes / 2;

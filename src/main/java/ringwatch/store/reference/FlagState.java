@@ -8,10 +8,6 @@ public record FlagState(boolean set, long since) {
         return set && since <= position;
     }
 
-    public boolean isClearFrom(long position) {
-        return !set && since <= position;
-    }
-
     public FlagState orNewer(FlagState other) {
         return other.since > since ? other : this;
     }

@@ -29,12 +29,7 @@ public final class FlowCheck implements Check {
     private final ListCache lists;
     private final Predicate<Subject> rowMayBeHighRisk;
 
-    /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
-    public FlowCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
-        this(keys, edges, facts, hard, ListCache.none(keys), _ -> true);
-    }
-
-    /** The payee's row is read only if {@code rowMayBeHighRisk} says yes, which it may do wrongly. */
+    /** The stores are this node's, for answering. The payee's row is read only if {@code rowMayBeHighRisk} says yes, which it may do wrongly. */
     public FlowCheck(
             Keys keys,
             Edges edges,

@@ -120,12 +120,6 @@ final class KnownLegs {
         }
     }
 
-    long size() {
-        return IntStream.range(0, TABLES)
-                .mapToLong(number -> table(number).size())
-                .sum();
-    }
-
     LegTable table(int number) {
         var table = tables.get(number);
         if (table == null) {

@@ -57,10 +57,6 @@ final class LegTable {
         return hash(leg.from(heading), Dominance.amountClass(leg.amount()));
     }
 
-    synchronized int size() {
-        return size;
-    }
-
     synchronized long changes() {
         return changes;
     }

@@ -40,10 +40,6 @@ public final class RingCheck implements Check {
     private final QuietReader.Stored quiet;
 
     /** The stores are this node's, for answering. A search reaches every shard through its {@link Reads}. */
-    public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard) {
-        this(keys, edges, facts, hard, ListCache.none(keys), Exemptions.UNKNOWN);
-    }
-
     public RingCheck(Keys keys, Edges edges, Facts facts, HardSearches hard, ListCache lists, Exemptions exemptions) {
         this(keys, edges, facts, hard, lists, exemptions, DeadEnds.Limits.DEFAULT);
     }
