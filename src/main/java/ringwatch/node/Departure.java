@@ -11,7 +11,7 @@ import ringwatch.pipeline.write.Checkpointer;
  * Winds a node down so that nobody notices: it tells the others, passes on the lead, and takes a checkpoint to start
  * quickly from. No step is needed for safety, so each has a time limit. Owned by the front loop.
  */
-final class Departure {
+record Departure(Loop loop, Ledger ledger, HandOver handOver, Checkpointer checkpointer) {
     private static final long LOOK_NANOS = Nanos.millis(10);
 
     /** By then the checks and questions that came before the news are answered. */
@@ -19,18 +19,6 @@ final class Departure {
 
     private static final long HAND_OVER_NANOS = Nanos.seconds(1);
     private static final long CHECKPOINT_NANOS = Nanos.seconds(2);
-
-    private final Loop loop;
-    private final Ledger ledger;
-    private final HandOver handOver;
-    private final Checkpointer checkpointer;
-
-    Departure(Loop loop, Ledger ledger, HandOver handOver, Checkpointer checkpointer) {
-        this.loop = loop;
-        this.ledger = ledger;
-        this.handOver = handOver;
-        this.checkpointer = checkpointer;
-    }
 
     /** The node has just said that it is no longer ready. */
     void begin(Runnable done) {

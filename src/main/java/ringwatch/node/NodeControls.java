@@ -35,52 +35,23 @@ import ringwatch.serve.query.Inquiries;
 import ringwatch.serve.query.Read;
 
 /** Passes an operator's wishes to the parts of a node. */
-final class NodeControls implements Controls {
+record NodeControls(
+        ClusterConfig config,
+        Keyring keyring,
+        Inquiries inquiries,
+        ReplicatedLog log,
+        Presence presence,
+        PlacementController placementController,
+        Proposer proposer,
+        OperationReporter operations,
+        ArchiveDesk archiveDesk,
+        Holds holds,
+        PageTurns pageTurns,
+        Packer packer,
+        Supplier<Map<Integer, Long>> clockOffsets)
+        implements Controls {
     /** Each is a trip through the log, so together they take a few seconds. */
     private static final int TRIES = 200;
-
-    private final ClusterConfig config;
-    private final Keyring keyring;
-    private final Inquiries inquiries;
-    private final ReplicatedLog log;
-    private final Presence presence;
-    private final PlacementController placementController;
-    private final Proposer proposer;
-    private final OperationReporter operations;
-    private final Supplier<Map<Integer, Long>> clockOffsets;
-    private final ArchiveDesk archiveDesk;
-    private final Holds holds;
-    private final PageTurns pageTurns;
-    private final Packer packer;
-
-    NodeControls(
-            ClusterConfig config,
-            Keyring keyring,
-            Inquiries inquiries,
-            ReplicatedLog log,
-            Presence presence,
-            PlacementController placementController,
-            Proposer proposer,
-            OperationReporter operations,
-            ArchiveDesk archiveDesk,
-            Holds holds,
-            PageTurns pageTurns,
-            Packer packer,
-            Supplier<Map<Integer, Long>> clockOffsets) {
-        this.archiveDesk = archiveDesk;
-        this.holds = holds;
-        this.pageTurns = pageTurns;
-        this.packer = packer;
-        this.proposer = proposer;
-        this.operations = operations;
-        this.clockOffsets = clockOffsets;
-        this.log = log;
-        this.presence = presence;
-        this.placementController = placementController;
-        this.config = config;
-        this.keyring = keyring;
-        this.inquiries = inquiries;
-    }
 
     @Override
     public CompletableFuture<Read<Snapshot>> snapshot() {

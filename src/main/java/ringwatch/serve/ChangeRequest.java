@@ -80,13 +80,7 @@ public final class ChangeRequest {
         fates = new ArrayList<>(Collections.nCopies(events.size(), NOT_TRIED));
     }
 
-    /** Its steps run on the executor, one after another. */
-    public static CompletableFuture<Result> save(
-            Service service, List<Event> events, Author author, SenderView view, Executor executor) {
-        return save(service, events, author, Precondition.NONE, view, executor);
-    }
-
-    /** The same, while what gives the sender her right still holds. */
+    /** Saves while what gives the sender her right still holds. Its steps run on the executor, one after another. */
     public static CompletableFuture<Result> save(
             Service service,
             List<Event> events,

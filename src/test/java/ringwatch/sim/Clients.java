@@ -13,6 +13,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Chunk;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.SenderView;
 import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.ingest.Intake;
@@ -139,7 +140,8 @@ final class Clients {
     void change(Host host, List<Event> events, SenderView view, Consumer<ChangeRequest.Result> then) {
         begin(events, null);
         host.call(
-                node -> ChangeRequest.save(node, events, host.amendment(events).author(), view, Runnable::run),
+                node -> ChangeRequest.save(
+                        node, events, host.amendment(events).author(), Precondition.NONE, view, Runnable::run),
                 answer -> {
                     busy--;
                     answer.ifPresent(then);

@@ -11,6 +11,7 @@ import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Guarded;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.SenderView;
 import ringwatch.pipeline.ingest.Receipt;
@@ -72,7 +73,8 @@ class GuardedLinesTest {
         ChangeRequest.Result result = staff.await(then -> staff.keepTrying(
                 (host, node) -> {
                     host.observer.accept(new Seen.Sent(lines, null));
-                    return ChangeRequest.save(node, lines, Staff.author(host, ada), view, Runnable::run);
+                    return ChangeRequest.save(
+                            node, lines, Staff.author(host, ada), Precondition.NONE, view, Runnable::run);
                 },
                 _ -> true,
                 then));

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.config.ClusterConfig;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.input.Names;
 import ringwatch.base.model.Action;
@@ -26,30 +25,15 @@ import ringwatch.serve.casework.Surroundings;
 import ringwatch.serve.casework.Viewpoint;
 
 /** What analysts do to cases and accounts. */
-final class ActionRoutes {
+record ActionRoutes(Service service, FormerNames names, Actions actions, ChangeViews views) {
     private static final int MAX_TRIES = 10;
 
     /** The resolutions that are saved in one batch with a closing. A try that fails takes a quarter, as they may be expiring. */
     private static final int MAX_WITH_CLOSING = 256;
 
-    private final Service service;
-    private final FormerNames names;
-    private final Actions actions;
-    private final ResolutionRoutes resolutions;
-    private final ChangeViews views;
-
-    ActionRoutes(Service service, FormerNames names, ClusterConfig config) {
-        this.service = service;
-        this.names = names;
-        this.actions = new Actions(service);
-        this.resolutions = new ResolutionRoutes(service, actions, config);
-        this.views = new ChangeViews(config.currency());
-    }
-
     void addTo(Routes routes) {
         routes.add("POST", "/v1/cases/{id}/actions", Access.ANALYST, Seen.reading(service, this::onCase));
         routes.add("POST", "/v1/accounts/{id}/actions", Access.ANALYST, Seen.reading(service, this::onAccount));
-        resolutions.addTo(routes);
     }
 
     private CompletionStage<Reply> onCase(Call call, JsonRow row, Seen seen) {

@@ -31,7 +31,7 @@ import ringwatch.serve.query.Read;
  * Reads and saves analysts' actions. One that is known to clash is refused before it is saved. Since a colleague's may be
  * saved in between, the answer comes from reading the subject's history once more.
  */
-final class Actions {
+record Actions(Service service) {
     static final int MAX_TRIES = Halving.MAX_TRIES;
     static final int MAX_WHY_CHARS = 2000;
 
@@ -62,12 +62,6 @@ final class Actions {
                     ? Reply.ok(view.apply(entries.getFirst()))
                     : views.accepted(requests.getFirst()).reply();
         }
-    }
-
-    private final Service service;
-
-    Actions(Service service) {
-        this.service = service;
     }
 
     /** A resend has the effect of its first copy. */

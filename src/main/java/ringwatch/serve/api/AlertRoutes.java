@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import java.util.Currency;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.Names;
@@ -15,18 +14,7 @@ import ringwatch.serve.casework.Listing;
 import ringwatch.serve.casework.Standing;
 
 /** The alerts of one transfer or account, strong and weak, and opening a case from a weak one. */
-final class AlertRoutes {
-    private final Service service;
-    private final FormerNames names;
-    private final Actions actions;
-    private final CaseViews views;
-
-    AlertRoutes(Service service, FormerNames names, Currency currency) {
-        this.service = service;
-        this.names = names;
-        this.actions = new Actions(service);
-        this.views = new CaseViews(service, currency);
-    }
+record AlertRoutes(Service service, FormerNames names, Actions actions, CaseViews views) {
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/transfers/{id}/alerts", Access.ANALYST, this::ofTransfer);

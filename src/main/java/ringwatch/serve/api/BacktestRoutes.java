@@ -12,17 +12,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Judges saved transfers under other rules. It saves nothing, so a call may be sent again. */
-final class BacktestRoutes {
+record BacktestRoutes(Service service, Currency currency) {
     /** Both outcomes of a transfer, each with a ring, a path to a mule and a chain. */
     private static final long ANSWER_BYTES_PER_POSITION = 8_192;
-
-    private final Service service;
-    private final Currency currency;
-
-    BacktestRoutes(Service service, Currency currency) {
-        this.currency = currency;
-        this.service = service;
-    }
 
     void addTo(Routes routes) {
         routes.add("POST", "/v1/backtest", Access.ANALYST, this::step);
@@ -78,19 +70,14 @@ final class BacktestRoutes {
 
     private Json.Members view(Backtests.Judged judged, Backtests.Result result) {
         return json -> {
-            json.writeStringProperty("id", judged.transfer().id().toString());
+            var id = judged.transfer().id();
+            json.writeStringProperty("id", id.toString());
             json.writeNumberProperty("position", judged.position());
             json.writeStringProperty("payer", judged.transfer().payer().toString());
             json.writeStringProperty("payee", judged.transfer().payee().toString());
             json.writeStringProperty("amount", Amounts.format(judged.transfer().amountMinor(), currency));
-            Json.object(
-                    json,
-                    "in_force",
-                    view(judged.inForce(), result.inForce(), judged.transfer().id()));
-            Json.object(
-                    json,
-                    "tried",
-                    view(judged.tried(), result.tried(), judged.transfer().id()));
+            Json.object(json, "in_force", view(judged.inForce(), result.inForce(), id));
+            Json.object(json, "tried", view(judged.tried(), result.tried(), id));
         };
     }
 

@@ -15,26 +15,18 @@ import ringwatch.serve.backup.Part;
 import ringwatch.serve.backup.Snapshot;
 
 /** What the {@code backup} command speaks: the ledger at one moment, and then each shard in pages. */
-final class BackupRoutes {
+record BackupRoutes(Service service, Lineage lineage) {
     private static final String BINARY = "application/octet-stream";
     private static final long PAGE_BYTES = 2 << 20;
 
-    private final Service service;
-    private final Lineage lineage;
-
-    BackupRoutes(Service service, Lineage lineage) {
-        this.lineage = lineage;
-        this.service = service;
-    }
-
     void addTo(Routes routes) {
         routes.add("GET", "/v1/backup", Access.ADMIN, this::snapshot);
-        routes.add("GET", "/v1/backup/lineage", Access.ADMIN, _ -> lineage());
+        routes.add("GET", "/v1/backup/lineage", Access.ADMIN, _ -> showLineage());
         routes.add("GET", "/v1/backup/{cursor}", Access.ADMIN, this::part);
     }
 
     /** A backup asks again and again, to show that it runs even while it takes no page. */
-    private CompletionStage<Reply> lineage() {
+    private CompletionStage<Reply> showLineage() {
         service.controls().putOffErasing();
         return CompletableFuture.completedFuture(Reply.ok(BINARY, Backup.LINEAGE.seal(lineage)));
     }

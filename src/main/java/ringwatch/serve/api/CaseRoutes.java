@@ -9,7 +9,6 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import ringwatch.base.config.Lineage;
 import ringwatch.base.input.Amounts;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Name;
@@ -24,25 +23,13 @@ import ringwatch.serve.casework.Rank;
 import ringwatch.serve.casework.TimeoutQueue;
 
 /** The queues, and the files of cases and transfers. */
-final class CaseRoutes {
+record CaseRoutes(Service service, Currency currency, CaseViews views, Paging rows) {
     static final int MAX_ALERTS = 500;
 
     private static final int USUAL_ROWS = 50;
     private static final int MAX_ROWS = 200;
     private static final int USUAL_ALERTS = 20;
     static final int BYTES_PER_ALERT = 4096;
-
-    private final Service service;
-    private final Currency currency;
-    private final CaseViews views;
-    private final Paging rows;
-
-    CaseRoutes(Service service, Currency currency, Lineage lineage) {
-        this.rows = new Paging(lineage, Lineage.Fork::rows);
-        this.service = service;
-        this.currency = currency;
-        this.views = new CaseViews(service, currency);
-    }
 
     void addTo(Routes routes) {
         routes.add(
@@ -127,18 +114,15 @@ final class CaseRoutes {
                 }));
     }
 
-    private CompletionStage<CaseFile> caseFile(Call call) {
+    /** The file is read first, so its view vouches for nothing that the standing lacks. */
+    private CompletionStage<Reply> withStanding(Call call, BiFunction<CaseFile, CaseStanding, Reply> reply) {
         var id = call.parameter("id");
         int limit = limit(call, USUAL_ALERTS, MAX_ALERTS);
         call.reserve((long) limit * BYTES_PER_ALERT);
         return call.read(
-                service.casework().caseFile(id, Paging.after(call), limit), () -> missing("case", id), file -> file);
-    }
-
-    /** The file is read first, so its view vouches for nothing that the standing lacks. */
-    private CompletionStage<Reply> withStanding(Call call, BiFunction<CaseFile, CaseStanding, Reply> reply) {
-        var id = call.parameter("id");
-        return caseFile(call)
+                        service.casework().caseFile(id, Paging.after(call), limit),
+                        () -> missing("case", id),
+                        file -> file)
                 .thenCompose(file -> call.read(
                         service.casework().caseStanding(id),
                         () -> missing("case", id),

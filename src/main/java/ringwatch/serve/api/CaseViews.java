@@ -31,7 +31,6 @@ import ringwatch.serve.casework.StrengthSentence;
 import ringwatch.serve.casework.TimeoutQueue;
 import ringwatch.serve.casework.TransferFile;
 import ringwatch.serve.casework.Warnings;
-import tools.jackson.core.JsonGenerator;
 
 /** How casework looks as JSON. */
 record CaseViews(Service service, Currency currency) {
@@ -246,11 +245,7 @@ record CaseViews(Service service, Currency currency) {
             Views.rowWithId(item.row()).write(json);
             var transfer = item.transfer();
             if (transfer != null) {
-                json.writeStringProperty("payer", transfer.payer().toString());
-                json.writeStringProperty("payee", transfer.payee().toString());
-                json.writeStringProperty("amount", Amounts.format(transfer.amountMinor(), currency));
-                json.writeStringProperty("currency", currency.getCurrencyCode());
-                json.writeStringProperty("time", Times.format(transfer.timeMicros()));
+                Views.payment(transfer, currency).write(json);
             }
         };
     }
@@ -263,7 +258,7 @@ record CaseViews(Service service, Currency currency) {
         return json -> {
             state(row.state()).write(json);
             json.writeNumberProperty("seen", row.state().history().lastPosition());
-            object(json, "alert", alert(row.alert()));
+            Json.object(json, "alert", alert(row.alert()));
             own.flatMap(FirstWaiting::transfer).ifPresent(file -> deadline(file).write(json));
             if (own.isEmpty() && waiting.complete()) {
                 json.writeBooleanProperty("none_waits", true);
@@ -291,12 +286,6 @@ record CaseViews(Service service, Currency currency) {
         };
     }
 
-    static void object(JsonGenerator json, String name, Json.Members members) {
-        json.writeObjectPropertyStart(name);
-        members.write(json);
-        json.writeEndObject();
-    }
-
     private static Json.Members state(CaseState state) {
         return json -> {
             json.writeStringProperty("id", state.id());
@@ -321,7 +310,7 @@ record CaseViews(Service service, Currency currency) {
             json.writeStringProperty("summary", Sentence.of(exhibit, currency));
             json.writeStringProperty("why_strength", StrengthSentence.of(exhibit, currency));
             Json.strings(json, "countries", exhibit.countries(), country -> country);
-            object(json, "subject", transfer(exhibit.subject()));
+            Json.object(json, "subject", transfer(exhibit.subject()));
             Json.objects(json, "legs", exhibit.legs(), this::transfer);
         };
     }

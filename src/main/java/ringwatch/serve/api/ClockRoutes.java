@@ -10,14 +10,8 @@ import ringwatch.serve.Controls;
 import ringwatch.serve.Service;
 
 /** What the {@code clock} command speaks. */
-final class ClockRoutes {
+record ClockRoutes(Service service) {
     private static final double MICROS_PER_SECOND = 1e6;
-
-    private final Service service;
-
-    ClockRoutes(Service service) {
-        this.service = service;
-    }
 
     void addTo(Routes routes) {
         routes.add(

@@ -226,7 +226,7 @@ final class ImportRoutes {
         var body = call.body().take();
         // Whatever type the body claims, it has to fit in one entry of the log.
         BodyType.BINARY.checkSize(body.length);
-        requireReady();
+        Problem.requireReady(service.status());
         var events = ImportChunk.decodeChecked(body).events();
         if (events.size() > Intake.MAX_EVENTS) {
             throw new Problem(413, "body: got over " + Intake.MAX_EVENTS + " rows. Send them in several chunks");
@@ -251,7 +251,7 @@ final class ImportRoutes {
             } else if (receipt instanceof Receipt.NoRoom) {
                 throw noRoom();
             } else if (receipt instanceof Receipt.Refused) {
-                requireReady();
+                Problem.requireReady(service.status());
             }
             throw OutcomeViews.failure(receipt);
         });
@@ -269,14 +269,6 @@ final class ImportRoutes {
                                 .filter(peer -> 2 * peer.writerLagNanos() < own.writerLagNanos())
                                 .count()
                 > writers.size();
-    }
-
-    /** Unlike a refusal, this sends the client to other nodes at once, until this one is ready again. */
-    private void requireReady() {
-        var status = service.status();
-        if (!status.ready()) {
-            throw Problem.unavailable(status.problem());
-        }
     }
 
     private static String digest(Call call) {

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import java.util.Currency;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -15,18 +14,8 @@ import ringwatch.serve.casework.Surroundings.Kind;
 import ringwatch.serve.casework.Surroundings.Thing;
 
 /** Finding things by name, and looking one step around them. */
-final class LookRoutes {
+record LookRoutes(Service service, FormerNames names, CaseViews views) {
     private static final int MAX_QUERY_CHARS = 600;
-
-    private final Service service;
-    private final FormerNames names;
-    private final CaseViews views;
-
-    LookRoutes(Service service, FormerNames names, Currency currency) {
-        this.service = service;
-        this.names = names;
-        this.views = new CaseViews(service, currency);
-    }
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/search", Access.ANALYST, this::search);
@@ -116,7 +105,7 @@ final class LookRoutes {
                     thing(around.centre()).write(json);
                     var account = around.account();
                     if (account != null) {
-                        CaseViews.object(json, "account", Views.account(account));
+                        Json.object(json, "account", Views.account(account));
                     }
                     said.write(json);
                     Json.objects(json, "groups", around.groups(), this::group);
@@ -144,7 +133,7 @@ final class LookRoutes {
                 json.writeBooleanProperty("mule", neighbour.mule());
                 var by = neighbour.by();
                 if (by != null) {
-                    CaseViews.object(json, "transfer", views.transfer(by));
+                    Json.object(json, "transfer", views.transfer(by));
                 }
             });
         };

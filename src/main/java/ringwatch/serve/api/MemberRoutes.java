@@ -12,12 +12,7 @@ import ringwatch.cluster.placement.Resize;
 import ringwatch.serve.Service;
 
 /** What the {@code nodes} command speaks. */
-final class MemberRoutes {
-    private final Service service;
-
-    MemberRoutes(Service service) {
-        this.service = service;
-    }
+record MemberRoutes(Service service) {
 
     void addTo(Routes routes) {
         routes.add(

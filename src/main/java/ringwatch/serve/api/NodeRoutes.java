@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -12,18 +11,8 @@ import ringwatch.serve.Service;
 import tools.jackson.core.JsonGenerator;
 
 /** What one node says of itself. All of it is answered from the node alone, so it works while the cluster does not. */
-final class NodeRoutes {
+record NodeRoutes(Service service, ClusterConfig config, Scrapes scrapes) {
     static final String METRICS = "/metrics";
-
-    private final Service service;
-    private final ClusterConfig config;
-    private final Scrapes scrapes;
-
-    NodeRoutes(Service service, ClusterConfig config, PrometheusRegistry metrics) {
-        this.service = service;
-        this.config = config;
-        this.scrapes = new Scrapes(service, metrics);
-    }
 
     void addTo(Routes routes) {
         var alive = Reply.ok(json -> json.writeBooleanProperty("alive", true));

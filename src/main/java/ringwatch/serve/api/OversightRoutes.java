@@ -1,10 +1,8 @@
 package ringwatch.serve.api;
 
-import java.util.Currency;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Conflict;
@@ -17,16 +15,7 @@ import ringwatch.serve.casework.Oversight;
 import ringwatch.serve.casework.Viewpoint;
 
 /** The feeds of changes and of outcomes, and second approvals. */
-final class OversightRoutes {
-    private final Service service;
-    private final ChangeViews views;
-    private final Paging positions;
-
-    OversightRoutes(Service service, Currency currency, Lineage lineage) {
-        this.service = service;
-        this.views = new ChangeViews(currency);
-        this.positions = new Paging(lineage, Lineage.Fork::positions);
-    }
+record OversightRoutes(Service service, ChangeViews views, Paging positions) {
 
     void addTo(Routes routes) {
         var forwards = positions.of((after, limit) -> oversight().changes(after, limit), views::change);

@@ -3,6 +3,7 @@ package ringwatch.serve.api;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 import java.util.Set;
+import ringwatch.cluster.mesh.NodeStatus;
 import tools.jackson.core.JsonGenerator;
 
 /** Ends a call with an RFC 9457 problem document. The message is its {@code detail}. */
@@ -32,6 +33,13 @@ final class Problem extends RuntimeException {
 
     static Problem unavailable(String cause) {
         return new Problem(503, "This node cannot answer now: " + cause);
+    }
+
+    /** Unlike a refusal, this sends the client to other nodes at once, until this one is ready again. */
+    static void requireReady(NodeStatus status) {
+        if (!status.ready()) {
+            throw unavailable(status.problem());
+        }
     }
 
     /** For a call that had saved some of its work by then, and so must not end with a status which says that nothing is saved. */

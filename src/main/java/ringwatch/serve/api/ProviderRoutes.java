@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.security.cert.CertificateException;
-import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,23 +23,13 @@ import ringwatch.serve.signin.ProviderLink;
 import ringwatch.serve.signin.RelyingParty;
 
 /** Shows and sets the provider through which people sign in. */
-final class ProviderRoutes {
+record ProviderRoutes(Service service, RelyingParty party, Changes changes) {
     static final String UNREADABLE_SECRET = "this node's cluster.json lacks the key to the provider's secret."
             + " After a restore, give the secret again with `provider set`. Otherwise copy that file to this host";
 
     private static final int MAX_CHARS = 1000;
     private static final int MAX_AUTHORITY_CHARS = 32_000;
     private static final long LONGEST_SESSION_MICROS = TimeUnit.DAYS.toMicros(7);
-
-    private final Service service;
-    private final RelyingParty party;
-    private final Changes changes;
-
-    ProviderRoutes(Service service, RelyingParty party, Currency currency) {
-        this.service = service;
-        this.party = party;
-        this.changes = new Changes(service, currency);
-    }
 
     void addTo(Routes routes) {
         routes.add(

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import java.util.Currency;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.BadInput;
@@ -15,18 +14,7 @@ import ringwatch.serve.ChangeRequest.Fate;
 import ringwatch.serve.Service;
 
 /** Accounts, identifiers, flags, numberings and high-risk countries. */
-final class ReferenceRoutes {
-    private final Service service;
-    private final Changes changes;
-    private final FormerNames names;
-    private final EventParser parser;
-
-    ReferenceRoutes(Service service, EventParser parser, FormerNames names, Currency currency) {
-        this.service = service;
-        this.changes = new Changes(service, currency);
-        this.names = names;
-        this.parser = parser;
-    }
+record ReferenceRoutes(Service service, EventParser parser, FormerNames names, Changes changes) {
 
     void addTo(Routes routes) {
         routes.add("POST", "/v1/accounts", Access.ADMIN, call -> save(call, parser::account));

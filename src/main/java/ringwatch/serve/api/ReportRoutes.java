@@ -24,21 +24,11 @@ import ringwatch.serve.casework.Census.Fate;
 import tools.jackson.core.JsonGenerator;
 
 /** How the checks are doing, by reason and by paying bank, and how much money waits. */
-final class ReportRoutes {
+record ReportRoutes(Service service, Currency currency, ZoneId zone) {
     /** Every open overview asks for the total. */
     private static final long TOTAL_PATIENCE_NANOS = Nanos.millis(500);
 
     private static final long USUAL_SPAN_MICROS = TimeUnit.DAYS.toMicros(1);
-
-    private final Service service;
-    private final Currency currency;
-    private final ZoneId zone;
-
-    ReportRoutes(Service service, Currency currency, ZoneId zone) {
-        this.service = service;
-        this.currency = currency;
-        this.zone = zone;
-    }
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/report", Access.ANALYST, NamedBanks.filtered(service, this::report));

@@ -5,8 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import ringwatch.base.config.ClusterConfig;
-import ringwatch.base.config.Lineage;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Precondition;
 import ringwatch.serve.Service;
@@ -23,18 +21,7 @@ import ringwatch.serve.casework.TransferFile;
  * Releases and rejections. The {@link ResolutionRules} judge each on its transfer's {@link Standing}, and it is saved on
  * the condition that this has not changed at its place in the log. If it has, it is judged again.
  */
-final class ResolutionRoutes {
-    private final Service service;
-    private final Actions actions;
-    private final Paging positions;
-    private final ChangeViews views;
-
-    ResolutionRoutes(Service service, Actions actions, ClusterConfig config) {
-        this.positions = new Paging(config.lineage(), Lineage.Fork::positions);
-        this.views = new ChangeViews(config.currency());
-        this.service = service;
-        this.actions = actions;
-    }
+record ResolutionRoutes(Service service, Actions actions, Paging positions, ChangeViews views) {
 
     void addTo(Routes routes) {
         var ofStaff = Seen.reading(service, this::onTransfer);

@@ -1,38 +1,24 @@
 package ringwatch.serve.api;
 
 import java.util.concurrent.CompletionStage;
-import ringwatch.base.config.Lineage;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Alert;
 import ringwatch.serve.Service;
 import ringwatch.serve.query.Results;
 
 /** The feeds of decisions, alerts and cases. They span all banks, so no bank may read them. */
-final class ResultRoutes {
-    private final Service service;
-    private final Results results;
-    private final Paging rows;
-    private final Paging alerts;
-    private final CasePages cases;
-
-    ResultRoutes(Service service, Lineage lineage) {
-        rows = new Paging(lineage, Lineage.Fork::rows);
-        alerts = new Paging(lineage, Lineage.Fork::alerts);
-        this.service = service;
-        this.results = service.results();
-        cases = new CasePages(results, lineage);
-    }
+record ResultRoutes(Service service, Results results, Paging rows, Paging alerts, CasePages cases) {
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/decisions", Access.ANALYST, rows.of(results::decisions, Views::rowWithId));
-        routes.add("GET", "/v1/alerts", Access.ANALYST, this::alerts);
+        routes.add("GET", "/v1/alerts", Access.ANALYST, this::listAlerts);
         routes.add("GET", "/v1/cases", Access.ANALYST, cases::page);
         routes.add("GET", "/v1/cases/{id}", Access.ANALYST, this::oneCase);
         routes.add("GET", "/v1/committed", Access.ANY_TOKEN, this::committed);
         routes.add("GET", "/v1/totals", Access.ANALYST, this::totals);
     }
 
-    private CompletionStage<Reply> alerts(Call call) {
+    private CompletionStage<Reply> listAlerts(Call call) {
         var strength = call.query("strength");
         if (strength != null && !strength.equals("strong")) {
             throw new BadInput("strength", strength, "strong, or none for all alerts");

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import java.util.Currency;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
@@ -14,7 +13,7 @@ import ringwatch.pipeline.retention.Forgetting;
 import ringwatch.serve.Service;
 
 /** Shows and changes how long edges and records are kept. */
-final class RetentionRoutes {
+record RetentionRoutes(Service service, Changes changes) {
     private static final long SHORTEST_MICROS = 1_000_000;
 
     /** A time that is absent stays as it is. */
@@ -30,14 +29,6 @@ final class RetentionRoutes {
                     .withShortestEdges(shortestEdges.orElse(inForce.shortestEdgesMicros()))
                     .withHistoryByTime(historyByTime.orElse(inForce.historyByTime()));
         }
-    }
-
-    private final Service service;
-    private final Changes changes;
-
-    RetentionRoutes(Service service, Currency currency) {
-        this.service = service;
-        this.changes = new Changes(service, currency);
     }
 
     void addTo(Routes routes) {

@@ -19,16 +19,7 @@ import ringwatch.serve.query.Read;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Shows and changes the settings of the checks. */
-final class RuleRoutes {
-    private final Service service;
-    private final Changes changes;
-    private final Currency currency;
-
-    RuleRoutes(Service service, Currency currency) {
-        this.service = service;
-        this.changes = new Changes(service, currency);
-        this.currency = currency;
-    }
+record RuleRoutes(Service service, Changes changes, Currency currency) {
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/rules", Access.ANALYST, changes.showing(this::show));

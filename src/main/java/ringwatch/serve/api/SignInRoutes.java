@@ -27,22 +27,12 @@ import ringwatch.serve.signin.SignInFailed;
 import ringwatch.serve.signin.Visitor;
 
 /** Turns the provider's word into a session, which is a token like any other. No later call waits for the provider. */
-final class SignInRoutes {
+record SignInRoutes(Service service, RelyingParty party, Authenticator authenticator) {
     private static final Map<String, String> UNCACHED = Map.of("cache-control", "no-store");
     private static final String PASS = "ringwatch_pass";
 
     /** With no path, it goes to the calls beside this one, also behind a proxy's prefix. 400 days are a browser's most. */
     private static final String FOR_SIGNING_IN = "; Max-Age=34560000; HttpOnly; SameSite=Strict";
-
-    private final Service service;
-    private final RelyingParty party;
-    private final Authenticator authenticator;
-
-    SignInRoutes(Service service, RelyingParty party) {
-        this.service = service;
-        this.party = party;
-        this.authenticator = new Authenticator(service);
-    }
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/sign-in", Access.ANYONE, _ -> offer());

@@ -1,6 +1,5 @@
 package ringwatch.serve.api;
 
-import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -22,16 +21,7 @@ import ringwatch.serve.Service;
 import ringwatch.serve.casework.FormerBanks;
 
 /** Creates, lists, enables and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
-final class TokenRoutes {
-    private final Spread spread;
-    private final Service service;
-    private final ChangeViews views;
-
-    TokenRoutes(Service service, Currency currency, Spread spread) {
-        this.spread = spread;
-        this.service = service;
-        this.views = new ChangeViews(currency);
-    }
+record TokenRoutes(Service service, ChangeViews views, Spread spread) {
 
     void addTo(Routes routes) {
         routes.add("POST", "/v1/tokens", Access.ADMIN, this::create);

@@ -15,17 +15,9 @@ import ringwatch.serve.casework.Trace;
 import ringwatch.serve.casework.TransferFile;
 
 /** Where a transfer's money went. */
-final class TraceRoutes {
+record TraceRoutes(Service service, Currency currency) {
 
     private static final long LARGEST_ANSWER_BYTES = 4 << 20;
-
-    private final Service service;
-    private final Currency currency;
-
-    TraceRoutes(Service service, Currency currency) {
-        this.service = service;
-        this.currency = currency;
-    }
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/transfers/{id}/trace", Access.ANALYST, this::trace);

@@ -20,16 +20,7 @@ import ringwatch.serve.iso.Status;
 import ringwatch.serve.query.Read;
 
 /** What has become of a transfer by now, in JSON or as a pacs.002. A bank is not told who resolved it, or why. */
-final class TransferStatusRoutes {
-    private final Service service;
-    private final Currency currency;
-    private final CaseViews views;
-
-    TransferStatusRoutes(Service service, Currency currency) {
-        this.service = service;
-        this.currency = currency;
-        this.views = new CaseViews(service, currency);
-    }
+record TransferStatusRoutes(Service service, Currency currency, CaseViews views) {
 
     void addTo(Routes routes) {
         routes.add("GET", "/v1/transfers/{id}", Access.ANY_TOKEN, this::show);
@@ -37,10 +28,7 @@ final class TransferStatusRoutes {
 
     private CompletionStage<Reply> show(Call call) {
         var id = call.parameter("id");
-        var status = service.status();
-        if (!status.ready()) {
-            throw Problem.unavailable(status.problem());
-        }
+        Problem.requireReady(service.status());
         Supplier<RuntimeException> missing =
                 () -> new Problem(404, "id: no transfer is saved as " + BadInput.shown(id));
         var patience = Patience.of(service, call);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.model.Event;
+import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.SenderView;
 import ringwatch.cluster.mesh.Releases;
@@ -11,12 +12,7 @@ import ringwatch.serve.ChangeRequest;
 import ringwatch.serve.Service;
 
 /** What the {@code upgrade} command speaks. */
-final class UpgradeRoutes {
-    private final Service service;
-
-    UpgradeRoutes(Service service) {
-        this.service = service;
-    }
+record UpgradeRoutes(Service service) {
 
     void addTo(Routes routes) {
         routes.add(
@@ -46,7 +42,8 @@ final class UpgradeRoutes {
             return CompletableFuture.completedFuture(true);
         }
         var change = new Event.RulesChanged(Rules.DEFAULT.with(List.of(names)), List.of());
-        return ChangeRequest.save(service, List.of(change), call.author(), SenderView.NONE, call.executor())
+        return ChangeRequest.save(
+                        service, List.of(change), call.author(), Precondition.NONE, SenderView.NONE, call.executor())
                 .thenAccept(result -> {
                     if (result.fates().getFirst() instanceof ChangeRequest.Fate.Failed(var receipt)) {
                         throw OutcomeViews.failure(receipt);

@@ -11,6 +11,7 @@ import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
+import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.sink.StoredCase;
 import ringwatch.pipeline.sink.StoredTransfer;
 import ringwatch.store.AccountView;
@@ -42,15 +43,21 @@ final class Views {
         return json -> json.writeNumberProperty("position", position);
     }
 
-    static Json.Members transfer(StoredTransfer stored, Currency currency) {
-        var transfer = stored.payment().transfer();
-        var row = stored.row();
+    static Json.Members payment(Transfer transfer, Currency currency) {
         return json -> {
             json.writeStringProperty("payer", transfer.payer().toString());
             json.writeStringProperty("payee", transfer.payee().toString());
             json.writeStringProperty("amount", Amounts.format(transfer.amountMinor(), currency));
             json.writeStringProperty("currency", currency.getCurrencyCode());
             json.writeStringProperty("time", Times.format(transfer.timeMicros()));
+        };
+    }
+
+    static Json.Members transfer(StoredTransfer stored, Currency currency) {
+        var transfer = stored.payment().transfer();
+        var row = stored.row();
+        return json -> {
+            payment(transfer, currency).write(json);
             json.writeStringProperty("payee_country", transfer.payeeCountry());
             if (stored.payment() instanceof Event.History) {
                 json.writeBooleanProperty("history", true);

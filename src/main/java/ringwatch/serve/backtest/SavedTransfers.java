@@ -20,7 +20,7 @@ import ringwatch.store.Facts;
 import ringwatch.store.Transfers;
 
 /** Finds saved transfers by position. Nothing leads from a position to its id's shard, so every shard is asked. */
-final class SavedTransfers {
+record SavedTransfers(Keys keys, Facts facts) {
     /** A transfer, with the countries that were high-risk at its position, and the present cutoff. */
     record Entry(long position, Transfer transfer, List<String> highRiskCountries, Cutoff cutoff) {}
 
@@ -36,14 +36,6 @@ final class SavedTransfers {
     record CountriesAt(long[] positions) implements Question.Background<CountryLists> {}
 
     record CountryLists(List<List<String>> lists) {}
-
-    private final Keys keys;
-    private final Facts facts;
-
-    SavedTransfers(Keys keys, Facts facts) {
-        this.keys = keys;
-        this.facts = facts;
-    }
 
     void serve(Answers answers) {
         answers.serve(TransfersAt.class, Held.class, (shard, question) -> held(shard, question.positions));

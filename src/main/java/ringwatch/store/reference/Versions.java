@@ -20,7 +20,7 @@ import ringwatch.store.Table;
  * The layout of reference facts. A key is an owner, a topic and the complement of a position, so all that is known of
  * one owner stands together, and each topic's versions run from newest to oldest.
  */
-final class Versions {
+record Versions(Facts facts) {
     /** Whom facts are about. The order of the kinds is part of the stored format, as is that of {@link Kind}. */
     sealed interface Owner {
         /** All accounts with this key. */
@@ -70,12 +70,6 @@ final class Versions {
 
     private static final Codec<Owner> OWNER = Codec.of(Owner.class);
     private static final Codec<Topic> TOPIC = Codec.of(Topic.class);
-
-    private final Facts facts;
-
-    Versions(Facts facts) {
-        this.facts = facts;
-    }
 
     static FactStore.Fact fact(int shard, Owner owner, Topic topic, long position, byte[] value) {
         return new FactStore.Fact(shard, Table.REFERENCE, FactKey.of(keyOf(owner, topic), ~position), value);

@@ -23,7 +23,7 @@ import ringwatch.serve.iso.Totals;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads a file of live transfers as JSON: CSV, NDJSON or pacs.008, told apart by its name or first character. */
-final class TransferReader {
+record TransferReader(DataFile file, EventParser parser, Consumer<Entry> each, Consumer<String> notes) {
     private static final int MAX_LINE_BYTES = 1 << 20;
     private static final int SNIFF_BYTES = 1024;
     private static final String JSON_LINES_NAME = "(?is).*\\.(ndjson|jsonl)(\\.gz)?";
@@ -39,18 +39,6 @@ final class TransferReader {
     /** Sees a CSV file before any of its rows is handed over. */
     interface TableCheck {
         void require(Table table) throws IOException;
-    }
-
-    private final DataFile file;
-    private final EventParser parser;
-    private final Consumer<Entry> each;
-    private final Consumer<String> notes;
-
-    TransferReader(DataFile file, EventParser parser, Consumer<Entry> each, Consumer<String> notes) {
-        this.file = file;
-        this.parser = parser;
-        this.each = each;
-        this.notes = notes;
     }
 
     void read(ReadOptions options) {

@@ -11,7 +11,7 @@ import ringwatch.base.model.Rules;
  * leg are sent late, and their times lie among the history's. It takes columns that the {@link Planter} leaves free: the first row
  * for its decoys, and one row for each leg.
  */
-final class EvasiveRings {
+record EvasiveRings(long seed, Population population, Traffic traffic) {
     private enum Shape {
         OVER_WEEKS,
         AMONG_ACTIVE_PEOPLE,
@@ -38,16 +38,6 @@ final class EvasiveRings {
 
     /** One more than the default {@code rival_limit}. */
     private static final int DECOYS_THAT_CROWD = 11;
-
-    private final long seed;
-    private final Population population;
-    private final Traffic traffic;
-
-    EvasiveRings(long seed, Population population, Traffic traffic) {
-        this.seed = seed;
-        this.population = population;
-        this.traffic = traffic;
-    }
 
     Plant plant(long block) {
         return ring(block).plant();

@@ -15,7 +15,7 @@ import ringwatch.base.model.Rules;
  * <p>A block is ten rows of a hundred places, and each of the four has ten columns of its own. Its legs lie side by
  * side in the middle row, so that they race each other, or one to a row.
  */
-final class Planter {
+record Planter(long seed, Population population, MuleNetworks mules) {
     private enum Pace {
         MILLISECONDS_APART,
         MINUTES_APART,
@@ -35,16 +35,6 @@ final class Planter {
     private static final int MIDDLE_ROW = 4;
     private static final int COLUMNS = 10;
     private static final int SCHEMES = 4;
-
-    private final long seed;
-    private final Population population;
-    private final MuleNetworks mules;
-
-    Planter(long seed, Population population, MuleNetworks mules) {
-        this.seed = seed;
-        this.population = population;
-        this.mules = mules;
-    }
 
     List<Plant> plants(long block) {
         var plants = new ArrayList<Plant>();

@@ -8,18 +8,10 @@ import org.jspecify.annotations.Nullable;
  * Puts one of the {@link Stories} into each block. It lasts hours to months, so all but its last payment are sent late. Those take the
  * columns of the second row that the {@link EvasiveRings} leave free, and the last one comes in the last row.
  */
-final class SplitMoney {
+record SplitMoney(long seed, Population population) {
     private static final int FIRST_PLACE = Planter.ROW + 51;
     private static final int END_PLACE = 2 * Planter.ROW;
     private static final int LAST_LEGS_PLACE = Meridian.BLOCK - Planter.ROW + 51;
-
-    private final long seed;
-    private final Population population;
-
-    SplitMoney(long seed, Population population) {
-        this.seed = seed;
-        this.population = population;
-    }
 
     Plant plant(long block) {
         return planted(block).plant();

@@ -15,7 +15,7 @@ import ringwatch.client.RingwatchClient;
  * What the made-up workload lacks: reads, reference data, a pacs.008, and transfers with plain names and no time. Without them the
  * compiler takes those paths for dead, and throws its code away when a bank first uses one.
  */
-final class ExtraTraffic {
+record ExtraTraffic(RingwatchClient client) {
     /** Its UETR is looked up, and its issuer claims a name. */
     private static final String MESSAGE = """
             <FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>2027-01-05T10:00:00Z</CreDtTm></GrpHdr><CdtTrfTxInf>
@@ -23,12 +23,6 @@ final class ExtraTraffic {
             <DbtrAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></DbtrAcct>
             <CdtrAgt><FinInstnId><BICFI>BNPAFRPP</BICFI></FinInstnId></CdtrAgt>
             <CdtrAcct><Id><Othr><Id>47STORY</Id><Issr>North</Issr></Othr></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>""";
-
-    private final RingwatchClient client;
-
-    ExtraTraffic(RingwatchClient client) {
-        this.client = client;
-    }
 
     /** The first scrape loads some seventy classes. */
     CompletableFuture<?> scrape() {

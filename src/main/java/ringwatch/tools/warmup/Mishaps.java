@@ -10,7 +10,7 @@ import ringwatch.base.loop.Nanos;
  * method away when one is. Without these, a cluster's first burst of timeouts would do that to the hottest code of all its nodes at once.
  * They come from outside, as real ones do, so they need no knowledge of the paths that they take. See journal/rehearsing-the-bad-second.md.
  */
-final class Mishaps {
+record Mishaps(Stage stage, Traffic traffic, BooleanSupplier goesOn) {
     /** Past the deadline. */
     static final long SHORT_NANOS = Nanos.millis(200);
 
@@ -21,16 +21,6 @@ final class Mishaps {
     private static final long ROUND_NANOS = Nanos.millis(10);
     private static final int ENOUGH_REFUSALS = 300;
     private static final int MOST_FLOOD_ROUNDS = 300;
-
-    private final Stage stage;
-    private final Traffic traffic;
-    private final BooleanSupplier goesOn;
-
-    Mishaps(Stage stage, Traffic traffic, BooleanSupplier goesOn) {
-        this.goesOn = goesOn;
-        this.stage = stage;
-        this.traffic = traffic;
-    }
 
     /** Each lasts so long, while transfers come at their own pace. The lead ends up with the other node. */
     void playAll(long nanos) {
