@@ -14,7 +14,7 @@ public record Duplicates(@Nullable List<String> ownCodes) {
     public enum Sign {
         NONE,
         COPY,
-        /** Its only reason is a scheme's own code, and nobody has said which of those mean a duplicate. */
+        /** One of its reasons is a scheme's own code, and nobody has said which of those mean a duplicate. */
         UNKNOWN_CODE;
 
         String refusal(String reason, String thing) {
@@ -26,8 +26,8 @@ public record Duplicates(@Nullable List<String> ownCodes) {
         }
     }
 
-    /** ISO 20022's reason codes for a payment, a message or an id that has come before. */
-    private static final String CODES = "AM05|DUPL|DU0[1-5]|RF01";
+    /** ISO 20022's reason codes for a payment, a return, a message or an id that has come before. */
+    private static final String CODES = "AM05|DUPL|DU0[1-5]|RF01|\\b(?:AB12|APAR|ARDT)\\b";
 
     /** One of those, also within a longer reason, or a node's own. */
     private static final Pattern IN_REASON = Pattern.compile("(?i)" + CODES + "|^conflict$");

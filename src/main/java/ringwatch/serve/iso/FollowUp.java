@@ -88,9 +88,6 @@ public final class FollowUp {
     private static final Pattern PAYMENT = Pattern.compile("(?i)pacs\\.?008.*|MT ?103\\W?(STP|REMIT)?");
 
     private static final Pattern RETURN = Pattern.compile("(?i)pacs\\.?004.*");
-    /** The form of every code in ISO 20022's lists of reasons. */
-    private static final Pattern ISO_REASON = Pattern.compile("[A-Z]{2}[A-Z0-9]{2}");
-
     private static final List<String> SETTLEMENTS = List.of("ACSC", "ACCC");
 
     /** With these, a node's own report rejects a message. The transfer that has its id, if any, stands. */
@@ -350,15 +347,18 @@ public final class FollowUp {
         var currency = context.currency;
         // A copy of a whole message may be turned away for its first transaction.
         var ofCopy = Stream.concat(Stream.of(this), listed.stream().filter(_ -> isRejection()))
-                .flatMap(it -> it.reasonsOfACopy(context.duplicates))
+                .flatMap(it -> it.stated().ofACopy(context.duplicates).stream())
                 .findFirst();
-        var reason = ofCopy.or(() -> reasons().findFirst().filter(code -> code.length() <= MAX_REASON_CHARS))
+        // A node's own report says what the cluster knows already.
+        var unknown = stated().firstPrivateCode()
+                .filter(_ -> context.duplicates.ownCodes() == null
+                        && header.id("MsgId").filter(Pacs002Writer::isOwnId).isEmpty());
+        var reason = ofCopy.or(
+                        () -> unknown.or(() -> reasons().findFirst()).filter(code -> code.length() <= MAX_REASON_CHARS))
                 .orElse("");
         var sign = ofCopy.isPresent()
                 ? Duplicates.Sign.COPY
-                : context.duplicates.ownCodes() == null && hasOnlyPrivateCodes()
-                        ? Duplicates.Sign.UNKNOWN_CODE
-                        : Duplicates.Sign.NONE;
+                : unknown.isPresent() ? Duplicates.Sign.UNKNOWN_CODE : Duplicates.Sign.NONE;
         if (kind == Kind.RETURN) {
             var returned = own.one("RtrdIntrBkSttlmAmt")
                     .orElseThrow(() -> BadInput.missing("RtrdIntrBkSttlmAmt", "the amount that is returned"));
@@ -397,16 +397,8 @@ public final class FollowUp {
                 .filter(_ -> SETTLEMENTS.contains(status()));
     }
 
-    /** An explanation can mean a duplicate in any words. A node's own report says what the cluster knows already. */
-    private boolean hasOnlyPrivateCodes() {
-        return reasons().findAny().isPresent()
-                && reasons().noneMatch(ISO_REASON.asMatchPredicate())
-                && header.id("MsgId").filter(Pacs002Writer::isOwnId).isEmpty();
-    }
-
-    private Stream<String> reasonsOfACopy(Duplicates duplicates) {
-        return Stream.concat(
-                reasons().filter(duplicates::areMeantBy), explanations().filter(Duplicates::areToldOfIn));
+    private StatedReasons stated() {
+        return new StatedReasons(reasons().toList(), explanations().toList());
     }
 
     /** For a recall, the first of its reasons that means fraud. */

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Fingerprint;
 import ringwatch.serve.casework.Duplicates;
 import ringwatch.serve.casework.Sought;
@@ -41,6 +40,13 @@ class FollowUpTest {
     @CsvSource(textBlock = """
             <Prtry>E004</Prtry>, '',                                    UNKNOWN_CODE
             <Prtry>E004</Prtry>, <AddtlInf>Already received</AddtlInf>, UNKNOWN_CODE
+            <Prtry>DUPE</Prtry>, '',                                    UNKNOWN_CODE
+            <Prtry>AC04</Prtry>, '',                                    NONE
+            <Cd>ARDT</Cd>,       '',                                    COPY
+            <Cd>DUPE</Cd>,       '',                                    UNKNOWN_CODE
+            <Cd>XT77</Cd>,       '',                                    UNKNOWN_CODE
+            <Cd>NARR</Cd></Rsn></StsRsnInf><StsRsnInf><Rsn><Prtry>E004</Prtry>, '', UNKNOWN_CODE
+            <Cd>FOCR</Cd>,       '',                                    NONE
             <Prtry>E004</Prtry>, <AddtlInf>Duplicate</AddtlInf>,        COPY
             <Cd>AC04</Cd>,       <AddtlInf>Account closed</AddtlInf>,   NONE
             """)
@@ -57,13 +63,6 @@ class FollowUpTest {
                 new Duplicates(null));
 
         assertThat(read.getFirst().outcome(unset).orElseThrow().ofCopy()).isEqualTo(sign);
-    }
-
-    @Test
-    @KnownBug(value = "A scheme's own code of four capitals passes for one of ISO 20022", failsWith = "UNKNOWN_CODE")
-    void aSchemesOwnCodeIsUnknownWhateverItsShape() {
-        noExplanationVouchesForASchemesOwnCodeUntilItsCodesForADuplicateAreKnown(
-                "<Prtry>DUPE</Prtry>", "", Duplicates.Sign.UNKNOWN_CODE);
     }
 
     @ParameterizedTest
