@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import ringwatch.base.input.BadInput;
 import ringwatch.base.model.Event;
@@ -20,7 +22,7 @@ import ringwatch.client.RingwatchClient;
 
 /**
  * Keeps a history from saving a payment that the cluster has in another id space: {@code T1} as a bank's {@code NAME:T1}, or
- * the reverse. Such a <i>twin</i> has the same accounts, amount and time. Safe on any thread.
+ * the reverse, or a statement's credit as the paying bank's. Such a <i>twin</i> has the same accounts, amount and time. Safe on any thread.
  *
  * <p>A row with no bank may be any bank's, so a long history has too many twins to ask for. Past a bound, it asks for those of each
  * chunk's newest and oldest rows, which is where two exports overlap, and for all of a chunk in which it finds one.
@@ -32,6 +34,7 @@ final class IdSpaces {
 
     private final StoredRows stored;
     private final boolean hasBankColumn;
+    private final boolean isStatement;
     private final Set<String> banks = new TreeSet<>();
 
     /** Whether a row can have a twin at all. */
@@ -39,11 +42,15 @@ final class IdSpaces {
 
     private final Set<String> tokenless = ConcurrentHashMap.newKeySet();
     private final AtomicLong twins = new AtomicLong();
-    private final AtomicLong unasked = new AtomicLong();
+
+    /** The size of each chunk that was only sampled, by its place. */
+    private final Map<Long, Integer> sampled = new ConcurrentHashMap<>();
 
     IdSpaces(RingwatchClient client, Table table) {
         stored = new StoredRows(client);
         hasBankColumn = !table.header().sourceOf(FileKind.BANK).equals(Source.NONE);
+        var directions = table.dialect().stated().meanings().directions();
+        isStatement = directions.goBySign() || !directions.credits().isEmpty();
         client.get("/v1/tokens")
                 .join()
                 .orThrow()
@@ -58,17 +65,29 @@ final class IdSpaces {
     /** Gives a chunk's rows that have no twin. */
     Parsed withoutTwins(Parsed chunk, int number) {
         var rows = hasBankColumn ? withoutMisspeltBanks(chunk) : chunk;
-        if (!mayHaveTwins || rows.events().isEmpty()) {
+        if (!mayHaveTwins) {
             return rows;
         }
+        long before = (long) number * ChunkLoader.CHUNK_EVENTS;
+        rows = without(rows, before, hasBankColumn ? 1 : banks.size(), this::twinsOf);
+        // A long history of the paying banks' own rows would take many times as long, and only a statement has another
+        // bank's.
+        return hasBankColumn && (isStatement || before * banks.size() < MAX_UNPROMPTED_LOOKUPS)
+                ? without(rows, before, banks.size() - 1, this::inOtherBanks)
+                : rows;
+    }
+
+    private Parsed without(
+            Parsed rows, long rowsBefore, int twinsOfEach, Function<Transfer, Stream<Transfer>> twinsOf) {
         var transfers = rows.events().stream().map(IdSpaces::transferOf).toList();
-        long lookups =
-                ((long) number * ChunkLoader.CHUNK_EVENTS + transfers.size()) * (hasBankColumn ? 1 : banks.size());
-        if (lookups > MAX_UNPROMPTED_LOOKUPS && haveTwins(ends(transfers)).isEmpty()) {
-            unasked.addAndGet(transfers.size());
+        if (transfers.isEmpty()) {
+            return rows;
+        } else if ((rowsBefore + transfers.size()) * twinsOfEach > MAX_UNPROMPTED_LOOKUPS
+                && haveTwins(ends(transfers), twinsOf).isEmpty()) {
+            sampled.put(rowsBefore, transfers.size());
             return rows;
         }
-        var doubled = haveTwins(transfers);
+        var doubled = haveTwins(transfers, twinsOf);
         twins.addAndGet(doubled.size());
         var lines = new HashSet<>(rows.lines());
         doubled.forEach(index -> lines.remove(rows.lines().get(index)));
@@ -85,9 +104,10 @@ final class IdSpaces {
         if (!hasBankColumn && !banks.isEmpty()) {
             notes.add("it has no column bank, so no bank can read or report its transfers");
         }
-        if (unasked.get() > 0) {
+        if (!sampled.isEmpty()) {
+            long unasked = sampled.values().stream().mapToLong(size -> size).sum();
             notes.add("of " + unasked + " rows, only the newest and oldest in each " + ChunkLoader.CHUNK_EVENTS
-                    + " were looked for in " + (hasBankColumn ? "histories with no bank" : "the banks' id spaces"));
+                    + " were looked for in " + (hasBankColumn ? "other id spaces" : "the banks' id spaces"));
         }
         if (!tokenless.isEmpty()) {
             notes.add("no bank's token is named " + String.join(" or ", new TreeSet<>(tokenless))
@@ -119,15 +139,37 @@ final class IdSpaces {
     }
 
     /** The indexes of those that have one. */
-    private List<Integer> haveTwins(List<Transfer> transfers) {
-        var found = new HashSet<>(
-                stored.samePayments(transfers.stream().flatMap(this::twinsOf).toList()));
-        // A statement of two accounts has one payment as its bank's debit, and as a credit with no bank.
-        transfers.stream().filter(this::isOfBank).forEach(found::add);
-        return IntStream.range(0, transfers.size())
-                .filter(i -> !found.isEmpty() && twinsOf(transfers.get(i)).anyMatch(found::contains))
-                .boxed()
-                .toList();
+    private List<Integer> haveTwins(List<Transfer> transfers, Function<Transfer, Stream<Transfer>> twinsOf) {
+        var found = stored.samePayments(transfers.stream().flatMap(twinsOf).toList()).stream()
+                .map(Entry::of)
+                .collect(Collectors.toCollection(HashSet::new));
+        var doubled = new ArrayList<Integer>();
+        // Of twins in one chunk, a bank's stays. A statement of two accounts has both entries of a payment between
+        // them.
+        for (boolean ofBanks : List.of(true, false)) {
+            for (int i = 0; i < transfers.size(); i++) {
+                var row = transfers.get(i);
+                if (isOfBank(row) == ofBanks
+                        && (twinsOf.apply(row).map(Entry::of).anyMatch(found::contains)
+                                || (!found.add(Entry.of(row)) && isStatement))) {
+                    doubled.add(i);
+                }
+            }
+        }
+        return doubled;
+    }
+
+    /** Without the payee's country, which a credit lacks. */
+    private record Entry(Name id, Name payer, Name payee, long amountMinor, long timeMicros) {
+        static Entry of(Transfer row) {
+            return new Entry(row.id(), row.payer(), row.payee(), row.amountMinor(), row.timeMicros());
+        }
+    }
+
+    private Stream<Transfer> inOtherBanks(Transfer row) {
+        return Subject.inHubsSpace(row.id()).filter(_ -> isOfBank(row)).stream()
+                .flatMap(id -> banks.stream().map(bank -> row.under(Name.of(bank + ":" + id))))
+                .filter(other -> !other.equals(row));
     }
 
     private boolean isOfBank(Transfer row) {

@@ -165,12 +165,12 @@ public final class TableRow implements Fields {
                 : table.plain(name, text);
     }
 
-    /** A statement's payee and country are the other party's, and its bank is its own. A credit is paid the other way, by an unknown bank. */
+    /** A statement's payee and country are the other party's, and a credit is paid the other way. Its id is still its own bank's. */
     private Source sourceInCredit(String column) {
         return switch (column) {
             case "payer" -> table.header().sourceOf("payee");
             case "payee" -> table.header().sourceOf("payer");
-            case "payee_country", FileKind.BANK -> Source.NONE;
+            case "payee_country" -> Source.NONE;
             default -> table.header().sourceOf(column);
         };
     }

@@ -68,6 +68,17 @@ class IdSpacesTest extends ImportStory {
     }
 
     @Test
+    void norIsAPaymentThatThePayeesStatementHasBrought() throws IOException {
+        banks = List.of("north", "south");
+        isStored("south%3AH1", "5.00");
+        write(WITH_BANK + row("H1", "north") + row("H2", "north"));
+
+        assertThat(load()).isTrue();
+
+        assertThat(savedIds()).containsExactly("north:H2");
+    }
+
+    @Test
     void aLongHistoryIsSearchedWhereItsNewestRowsOverlapAndSaysWhereItWasNot() throws IOException {
         banks = IntStream.rangeClosed(0, IdSpaces.MAX_UNPROMPTED_LOOKUPS / ChunkLoader.CHUNK_EVENTS)
                 .mapToObj(i -> "b" + i)

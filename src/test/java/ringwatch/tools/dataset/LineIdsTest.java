@@ -53,7 +53,7 @@ class LineIdsTest extends ImportStory {
     }
 
     @Test
-    void aCreditThatWasSavedInItsOwnBanksSpaceIsNotSavedAgain() throws IOException {
+    void aCreditKeepsTheIdUnderWhichItWasSaved() throws IOException {
         banks = List.of("north");
         isStored("north%3Ajuly%3A2", "7.00");
         Files.writeString(dir.resolve("history.csv"), """
@@ -65,7 +65,7 @@ class LineIdsTest extends ImportStory {
         assertThat(load("--column=id='july'+#line", "--column=bank='north'", "--minus=debit"))
                 .isTrue();
 
-        assertThat(savedIds()).containsExactly("north:july:3");
+        assertThat(savedIds()).containsExactly("north:july:2", "north:july:3");
     }
 
     private boolean loadAmounts(String amounts) throws IOException {

@@ -141,7 +141,7 @@ class StatementsTest extends ImportStory {
     }
 
     @Test
-    void aCreditIsNotItsOwnBanksPaymentAndIsLeftOutIfThePayersBankHasIt() throws IOException {
+    void aCreditKeepsToItsStatementsIdSpaceAndIsLeftOutIfThePayersBankHasIt() throws IOException {
         banks = List.of("north", "south");
         readable.put("/v1/transfers/south%3AH1", """
                 {"payer":"BEN","payee":"ANN","amount":"7.00","time":"2026-06-13T10:00:00.000000Z"}""");
@@ -149,7 +149,23 @@ class StatementsTest extends ImportStory {
 
         loadStatement("--ignore-column=memo", "--minus=debit", "--column=bank='north'");
 
-        assertThat(savedLegs()).containsExactly("north:H0 ANN>BEN", "H2 BEN>ANN");
+        assertThat(savedLegs()).containsExactly("north:H0 ANN>BEN", "north:H2 BEN>ANN");
+    }
+
+    @Test
+    void twoBanksCreditsMayHaveOneReferenceAndAPaymentBetweenThemIsSavedOnce() throws IOException {
+        banks = List.of("north", "south");
+        Files.writeString(dir.resolve("history.csv"), """
+                id,own,other,amount,time,bank
+                1002,N,X,20,2026-06-13 10:00,north
+                1002,S,Y,40,2026-06-13 10:00,south
+                T1,S,N,-5,2026-06-13 11:00,south
+                T1,N,S,5,2026-06-13 11:00,north
+                """);
+
+        loadStatement("--minus=debit");
+
+        assertThat(savedLegs()).containsExactly("north:1002 X>N", "south:1002 Y>S", "south:T1 S>N");
     }
 
     @Test
