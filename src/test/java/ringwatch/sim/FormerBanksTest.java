@@ -43,7 +43,6 @@ class FormerBanksTest {
 
     /** As if the node died between the approval and the note. */
     @Test
-    @KnownBug(value = "A bank whose note was lost is forgotten when its token expires", failsWith = "after its expiry")
     void anApprovalAloneKeepsABankKnown() {
         var staff = new Staff(cluster);
         var eve = staff.hire("eve", Grant.Role.ADMIN);

@@ -3,6 +3,7 @@ package ringwatch.cluster.ledger;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -18,6 +19,9 @@ import ringwatch.base.model.Signature;
 final class Grants {
     /** It decides which tokens are in force, so it is part of the format. */
     private static final int MAX_SESSIONS_OF_ONE_NAME = 8;
+
+    /** So is this. Sessions have their own bounds. */
+    private static final int MAX_TOKENS = 10_000;
 
     final SignIns signIns;
 
@@ -45,6 +49,20 @@ final class Grants {
     /** Whether a restore has disabled the token that signed, and nobody has enabled it since. */
     boolean isDisabled(Signature signature) {
         return behind(signature).anyMatch(Grant::disabled);
+    }
+
+    Optional<String> wantOfRoom(List<Event> events) {
+        long further =
+                events.stream().filter(Event.TokenGranted.class::isInstance).count();
+        return further > 0
+                        && byHash.values().stream()
+                                                .filter(grant -> !grant.isSession())
+                                                .count()
+                                        + further
+                                > MAX_TOKENS
+                ? Optional.of(
+                        String.format(Locale.ROOT, "a cluster has at most %,d tokens. Revoke some first", MAX_TOKENS))
+                : Optional.empty();
     }
 
     boolean isOfBank(Signature signature) {

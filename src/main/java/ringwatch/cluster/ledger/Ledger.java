@@ -46,6 +46,7 @@ public final class Ledger {
     private List<String> backups;
     private Archives archives;
     private Operations operations;
+    private BankMules bankMules;
     private volatile Grants grants;
     private volatile Placement placement;
     private volatile long appliedThrough;
@@ -76,7 +77,8 @@ public final class Ledger {
         aging = new Aging(state.aging());
         grants = new Grants(state.grants(), state.signIns());
         approvals = new Approvals(state.approvals(), grants, format);
-        amendments = new LedgerAmendments(this, grants, preconditions, files);
+        bankMules = new BankMules(state.bankMules());
+        amendments = new LedgerAmendments(this, grants, preconditions, files, bankMules);
         backups = state.backups();
         archives = new Archives(state.archives());
         operations = new Operations(state.operations());
@@ -107,7 +109,8 @@ public final class Ledger {
                 backups,
                 parcels.state(announcements.waiting().handles()),
                 archives.state(),
-                operations.state());
+                operations.state(),
+                bankMules.state());
     }
 
     public List<Change> apply(Envelope.Opened entry) {
@@ -411,12 +414,12 @@ public final class Ledger {
                     changes);
         }
         for (var grant : grants.expiredAt(wallMicros)) {
-            saveOwn(
-                    grant.isSession()
-                            ? new Event.SignedOut(grant.tokenHash())
-                            : new Event.TokenRevoked(grant.tokenHash()),
-                    new Signature(Signature.EXPIRY, null, wallMicros, null, false),
-                    changes);
+            var expiry = new Signature(Signature.EXPIRY, null, wallMicros, null, false);
+            if (grant.role() == Grant.Role.BANK && LogRule.NOTES_FORMER_BANKS.holdsIn(format)) {
+                saveOwn(BankNotes.of(grant.name(), Signature.EXPIRY, wallMicros), expiry, changes);
+            }
+            var hash = grant.tokenHash();
+            saveOwn(grant.isSession() ? new Event.SignedOut(hash) : new Event.TokenRevoked(hash), expiry, changes);
         }
     }
 
@@ -535,7 +538,13 @@ public final class Ledger {
                         .limit(KEPT_BACKUPS)
                         .toList();
             }
-            case Event.Flagged flagged when flagged.flag() == Flag.MULE -> parcels.onFlagged(saved.position());
+            case Event.Flagged(var account, var flag, boolean remove)
+            when flag == Flag.MULE -> {
+                parcels.onFlagged(saved.position());
+                if (remove) {
+                    bankMules.onCleared(account);
+                }
+            }
             case Event.TokenRevoked(var hash)
             when LogRule.ENDS_ORPHANED_REQUESTS.holdsIn(format) -> approvals.onRevoked(hash, saved.position());
             case Event.Operated(var operation) -> operations.add(operation);

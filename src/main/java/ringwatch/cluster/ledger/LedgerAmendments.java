@@ -19,8 +19,11 @@ public final class LedgerAmendments {
     private final Grants grants;
     private final Preconditions preconditions;
     private final ImportedFiles files;
+    private final BankMules bankMules;
 
-    LedgerAmendments(Ledger ledger, Grants grants, Preconditions preconditions, ImportedFiles files) {
+    LedgerAmendments(
+            Ledger ledger, Grants grants, Preconditions preconditions, ImportedFiles files, BankMules bankMules) {
+        this.bankMules = bankMules;
         this.ledger = ledger;
         this.grants = grants;
         this.preconditions = preconditions;
@@ -30,7 +33,27 @@ public final class LedgerAmendments {
     /** Why no such batch may be saved now. The token must be in force, or null for that of the cluster's folder. */
     public Optional<String> objectionTo(
             Events events, @Nullable Chunk chunk, @Nullable String tokenHash, Precondition precondition) {
-        return ledger.approvals().objectionTo(toJudge(events), chunk != null, tokenHash, guard(precondition));
+        var judged = toJudge(events);
+        return ledger.approvals()
+                .objectionTo(judged, chunk != null, tokenHash, guard(precondition))
+                .or(() -> grants.wantOfRoom(judged).filter(_ -> hasBounds()))
+                .or(() -> flaggingBank(tokenHash, precondition).flatMap(bank -> bankMules.wantOfRoom(bank, judged)));
+    }
+
+    private boolean hasBounds() {
+        return LogRule.BOUNDS_TOKENS_AND_MULES.holdsIn(ledger.format());
+    }
+
+    /** A bank flags only on the premise that the accounts' rows name it. A switch's token does not say for which it acts. */
+    private Optional<String> flaggingBank(@Nullable String tokenHash, Precondition precondition) {
+        if (tokenHash != null && hasBounds() && !grants.of(tokenHash).role().isStaff()) {
+            for (var read : precondition.reads()) {
+                if (read instanceof Precondition.Thing.Row(Event.Account row)) {
+                    return Optional.ofNullable(row.bank());
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Whoever sends it. */
@@ -85,7 +108,10 @@ public final class LedgerAmendments {
         if (ledger.holds(precondition, batch.events(), batch.chunk())
                 && objectionTo(batch.events(), batch.chunk(), permit.tokenHash(), precondition)
                         .isEmpty()) {
-            amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
+            var bank = flaggingBank(permit.tokenHash(), precondition);
+            var saved = amend(batch, precondition, grants.sign(permit.tokenHash(), wallMicros), changes);
+            bank.ifPresent(name ->
+                    bankMules.onFlagged(name, saved.stream().map(Saved::event).toList()));
             ledger.approvals().onFolderToken(permit.folderTokenId(), ledger.lastPosition());
         } else {
             ledger.lapse(batch.id(), changes);
@@ -93,7 +119,8 @@ public final class LedgerAmendments {
     }
 
     /** A file is signed once, and not its rows. */
-    private void amend(Proposal.Batch batch, Precondition precondition, Signature signature, List<Change> changes) {
+    private List<Saved> amend(
+            Proposal.Batch batch, Precondition precondition, Signature signature, List<Change> changes) {
         preconditions.endConditions();
         var rules = ledger.policy().rules();
         var provider = ledger.provider();
@@ -132,6 +159,7 @@ public final class LedgerAmendments {
                 && !ledger.provider().equals(provider)) {
             ledger.approvals().endOrphans(ledger.lastPosition());
         }
+        return saved;
     }
 
     private static void noteIfOpening(Saved saved, List<Change> changes) {

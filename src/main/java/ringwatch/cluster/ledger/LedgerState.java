@@ -53,7 +53,8 @@ public record LedgerState(
         @Since(4) List<String> backups,
         @Since(4) Parcels.@Nullable State parcels,
         @Since(4) Archives.@Nullable State archives,
-        @Since(5) List<Operation> operations) {
+        @Since(5) List<Operation> operations,
+        @Since(7) List<BankMules.OfBank> bankMules) {
 
     /** The counts of results, and the checks still owed. */
     public record Decisions(long liveTransfers, long rows, long alerts, List<Debt> owed) {
@@ -147,6 +148,7 @@ public record LedgerState(
                 List.of(),
                 null,
                 null,
+                List.of(),
                 List.of());
     }
 
@@ -211,7 +213,8 @@ public record LedgerState(
                 backups,
                 parcels,
                 archives,
-                operations);
+                operations,
+                bankMules);
     }
 
     /** The same past as the start of a new cluster, whose log, senders and placement begin afresh, and whose tokens are disabled. */
@@ -250,6 +253,7 @@ public record LedgerState(
                 backups,
                 parcels == null ? null : parcels.restoredOnto(Placement.first(config)),
                 null,
-                List.of());
+                List.of(),
+                bankMules);
     }
 }

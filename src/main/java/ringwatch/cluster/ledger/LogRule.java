@@ -40,7 +40,11 @@ enum LogRule {
     /** What is said of a transfer or an account counts as a change of all cases that have it, and a report as one of its payee. */
     REMARKS_ARE_WRITTEN(7),
     /** A request for an outcome stores no effect, and ends once that outcome is saved. No outcome of the folder's token waits. */
-    OUTCOMES_WAIT_AS_ASKED(7);
+    OUTCOMES_WAIT_AS_ASKED(7),
+    /** A bank's token that expires leaves a note of its bank. */
+    NOTES_FORMER_BANKS(7),
+    /** There are only so many tokens, and only so many mules that banks have flagged. */
+    BOUNDS_TOKENS_AND_MULES(7);
 
     private final int since;
 

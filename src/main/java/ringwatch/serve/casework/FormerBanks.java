@@ -8,16 +8,14 @@ import ringwatch.base.model.Action;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.cluster.ledger.BankNotes;
 import ringwatch.pipeline.sink.Indexes;
 import ringwatch.store.FactKey;
 import ringwatch.store.Facts;
 import ringwatch.store.Table;
 
-/** The banks that have had a token revoked, or one that expires, whose prefixes a search must still try. They are kept as notes on one subject. */
+/** The banks of the {@link BankNotes}, whose prefixes a search must still try. */
 public final class FormerBanks {
-    /** No account has a space in its name. */
-    static final Name SUBJECT = Name.of("former banks");
-
     private final Keys keys;
     private final Facts facts;
     private final Map<String, History.Entry> firstNotes = new LinkedHashMap<>();
@@ -30,18 +28,19 @@ public final class FormerBanks {
 
     /** One for each bank. There is a note for every token, so a copy reads only those that it has not read before. */
     synchronized History firstNotes() {
-        var prefix = Indexes.actionsPrefix(keys, Action.Target.ACCOUNT, SUBJECT);
-        facts.scanNumbers(keys.shard(SUBJECT), Table.ACTIONS, prefix, readThrough, Long.MAX_VALUE, (key, value) -> {
-            var note = Indexes.ACTION.decode(value);
-            readThrough = FactKey.number(key);
-            firstNotes.putIfAbsent(note.why(), new History.Entry(readThrough, note, true));
-            return true;
-        });
+        var prefix = Indexes.actionsPrefix(keys, Action.Target.ACCOUNT, BankNotes.SUBJECT);
+        facts.scanNumbers(
+                keys.shard(BankNotes.SUBJECT), Table.ACTIONS, prefix, readThrough, Long.MAX_VALUE, (key, value) -> {
+                    var note = Indexes.ACTION.decode(value);
+                    readThrough = FactKey.number(key);
+                    firstNotes.putIfAbsent(note.why(), new History.Entry(readThrough, note, true));
+                    return true;
+                });
         return new History(List.copyOf(firstNotes.values()));
     }
 
     public static Event note(String bank, String by, long atMicros) {
-        return new Event.Acted(new Action(Action.Target.ACCOUNT, SUBJECT, Action.Verb.NOTE, by, atMicros, bank, 0, 0));
+        return BankNotes.of(bank, by, atMicros);
     }
 
     static boolean isNote(Event event) {
@@ -49,7 +48,7 @@ public final class FormerBanks {
     }
 
     static boolean isSubject(Action.Target target, Name subject) {
-        return target == Action.Target.ACCOUNT && subject.equals(SUBJECT);
+        return target == Action.Target.ACCOUNT && subject.equals(BankNotes.SUBJECT);
     }
 
     static Stream<String> namesIn(History history) {

@@ -12,6 +12,7 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Row;
+import ringwatch.cluster.ledger.BankNotes;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.query.Inquiries;
@@ -92,7 +93,7 @@ public final class Lookups {
         return Read.after(
                 inquiries.ofLedger(Ledger::grants),
                 grants -> inquiries.ofShards((_, reads, done) -> readers.archive.askHistories(
-                        reads, Action.Target.ACCOUNT, List.of(FormerBanks.SUBJECT), former -> {
+                        reads, Action.Target.ACCOUNT, List.of(BankNotes.SUBJECT), former -> {
                             var present = grants.stream()
                                     .filter(grant -> grant.role() == Grant.Role.BANK)
                                     .map(Grant::name);

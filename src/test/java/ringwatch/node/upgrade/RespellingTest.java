@@ -447,6 +447,7 @@ class RespellingTest {
                 List.of(),
                 null,
                 null,
+                List.of(),
                 List.of());
     }
 
