@@ -24,4 +24,4 @@ A bank that suspects a large account can still report a payment to it, which ope
 ## What is left
 
 A mule can grow past 20,000 after its flag, by any bank's payments. Each of those is held and raises an alert, so it is not quiet.
-A bank can also flag very many accounts that are each below the limit, until the filter is full. A bound on that needs a count of each bank's standing flags in the ledger, and so a new format.
+A bank could also flag very many accounts that are each below the limit. [Format 7 bounds that](bugs/api/flags-and-tokens-had-no-bound.md).

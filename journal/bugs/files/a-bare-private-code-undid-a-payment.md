@@ -11,4 +11,4 @@ The first fix spared a code with an explanation, so as to take our real sample f
 
 **Cost.** A hub on such a scheme must set the rule once. Until then even its well explained rejections, such as that sample, get 409.
 
-**What stays.** A private code that has ISO's form, such as `DUPE`, passes for one of ISO's. Once the rule is set, a code that it omits is judged by its explanation alone. JSON is taken at its sender's word.
+**What stays.** [A private code of ISO's form](a-private-code-had-isos-shape.md) was mended later. Once the rule is set, a code that it omits is judged by its explanation alone. JSON is taken at its sender's word.

@@ -12,7 +12,7 @@ A credit has no bank, so the look-up for twins finds the payer's copy.
 **Turned down.** Ids from a row's content, since two equal payments would be one, and stored ids would change. Refusing every changed file, since mending a bad row is the usual reason to import again.
 
 **Holes in that fix,** from an independent tester (a model). A row that moved onto another bank's line was missed, so each line is now looked up under every bank of the file. And a credit's id `june:3` passed for one of a bank `june`, so its twin was not looked for.
-Two banks' credits with the same reference now clash in the hub's id space. The second is refused and named.
+Two banks' credits with the same reference then clashed in the hub's id space, so [credits have their bank again](two-banks-credits-clashed.md).
 
 **Tests.** `LineIdsTest` and `StatementsTest`.
 
