@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.config.ClusterConfig;
+import ringwatch.base.loop.Nanos;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Operation;
 import ringwatch.base.model.Retention;
@@ -52,6 +53,8 @@ record NodeControls(
         implements Controls {
     /** Each is a trip through the log, so together they take a few seconds. */
     private static final int TRIES = 200;
+
+    private static final long PAUSE_NANOS = Nanos.seconds(2);
 
     @Override
     public CompletableFuture<Read<Snapshot>> snapshot() {
@@ -155,9 +158,20 @@ record NodeControls(
                 .thenCompose(_ -> clocks());
     }
 
+    /** It looks again until each silent node has answered, or has been silent for longer than a pause. */
     @Override
     public CompletableFuture<Read<Releases>> releases() {
-        return inquiries.ofLedger(ledger -> Releases.of(ledger, presence));
+        return inquiries
+                .ofLedger(ledger -> Releases.of(ledger, presence))
+                .thenCompose(read -> read instanceof Read.Found<Releases>(var now)
+                                && now.nodes().stream().anyMatch(this::mayBePausing)
+                        ? releases()
+                        : CompletableFuture.completedFuture(read));
+    }
+
+    private boolean mayBePausing(Releases.OfNode node) {
+        return node.version() == null
+                && presence.awayNanos(node.id()) < config.deadline().stretch(PAUSE_NANOS);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package ringwatch.sim;
 
+import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import ringwatch.base.loop.Nanos;
@@ -24,5 +26,28 @@ class FinishingAnUpgradeTest {
         cluster.runUntil("it is answered", () -> !answers.isEmpty());
 
         assertThat(((Read.Found<Releases>) answers.getFirst()).value().format()).isEqualTo(Formats.NEWEST);
+    }
+
+    @Test
+    void aNodeThatPausesForASecondDoesNotStopIt() {
+        var cluster = SimulatedCluster.inFormat(Formats.NEWEST - 1, 1);
+        cluster.scheduler.after(
+                Nanos.seconds(1), cluster.faults.freeze(cluster.followers().getLast()));
+        cluster.runFor(ofMillis(500));
+
+        assertThat(cluster.ask(node -> node.controls().raiseFormat()).format()).isEqualTo(Formats.NEWEST);
+    }
+
+    @Test
+    void oneThatHasJustDiedDoes() {
+        var cluster = SimulatedCluster.inFormat(Formats.NEWEST - 1, 1);
+        var dead = cluster.followers().getLast();
+        cluster.faults.kill(dead);
+        cluster.runFor(ofMillis(500));
+
+        var releases = cluster.ask(node -> node.controls().raiseFormat());
+
+        assertThat(releases.format()).isEqualTo(Formats.NEWEST - 1);
+        assertThat(releases.objectionTo(Formats.NEWEST).orElseThrow()).contains("node " + dead.id + " does not answer");
     }
 }
