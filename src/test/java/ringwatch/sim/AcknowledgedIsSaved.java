@@ -3,6 +3,8 @@ package ringwatch.sim;
 import static ringwatch.sim.Checker.require;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -107,13 +109,15 @@ final class AcknowledgedIsSaved implements Checker {
                                 .equals(events),
                         "Acknowledged rows are saved at the positions given",
                         receipted);
-            case Receipt.Loaded(var conflicts, var absent, boolean _) ->
+            case Receipt.Loaded(var conflicts, var absent, boolean _) -> {
+                checkAllSaved(events);
                 IntStream.range(0, events.size())
                         .forEach(i -> checkLoaded(
                                 events.get(i),
                                 conflicts.contains(i) && !absent.contains(i),
                                 absent.contains(i),
                                 Objects.requireNonNull(firstSentNanos.get(receipted.chunk()))));
+            }
             case Receipt.Requested(long _, var requests) ->
                 requests.forEach(request -> require(
                         witness.saved.contains(new Saved(request.position(), new Event.Requested(request))),
@@ -129,12 +133,15 @@ final class AcknowledgedIsSaved implements Checker {
         }
     }
 
+    private void checkAllSaved(List<Event> events) {
+        var missing = new HashSet<>(events);
+        for (var saved = witness.saved.reversed().iterator(); !missing.isEmpty() && saved.hasNext(); ) {
+            missing.remove(saved.next().event());
+        }
+        require(missing.isEmpty(), "An imported row is saved", missing);
+    }
+
     private void checkLoaded(Event event, boolean inConflict, boolean isAbsent, long sentNanos) {
-        require(
-                witness.saved.reversed().stream()
-                        .anyMatch(saved -> saved.event().equals(event)),
-                "An imported row is saved",
-                event);
         if (event instanceof Event.History(var transfer)) {
             var uses = witness.usesSince(sentNanos, transfer.id()).toList();
             require(!uses.isEmpty(), "An imported row is not taken for one that was already forgotten", event);

@@ -49,7 +49,9 @@ record Rings(Leg subject, Rules rules) {
                 || (strength.isLarge() && existStrong(strength, strength::isCrowdedBetween));
     }
 
-    private boolean existStrong(Strength strength, BiPredicate<Leg, Leg> isLoaded) {
+    private boolean existStrong(Strength strength, BiPredicate<Leg, Leg> test) {
+        var known = new HashMap<List<Leg>, Boolean>();
+        BiPredicate<Leg, Leg> isLoaded = (in, out) -> known.computeIfAbsent(List.of(in, out), _ -> test.test(in, out));
         return IntStream.rangeClosed(MIN_RING_LEGS, MAX_LEGS).anyMatch(mostLegs -> {
             var backwards = quietWalks(List.of(subject), false, mostLegs, isLoaded)
                     .collect(Collectors.groupingBy(walk -> walk.getLast().payer));

@@ -137,12 +137,13 @@ record Strength(Leg judged, Rules rules, boolean settlementsStand) {
         return isBusy(account, periodStart(), judged.time + rules.busyWindowMicros(), amount, underTest);
     }
 
+    /** Among equal amounts the latest come first, since a span mostly ends at the judged transfer. */
     private boolean isBusy(Account account, long from, long to, long amount, List<Leg> underTest) {
         return areMoreThan(
                 rules.busyLimit(),
                 underTest,
                 Stream.of(account.paid, account.received)
-                        .flatMap(list -> list.between(Math.ceilDiv(amount, 2), Long.MAX_VALUE).stream())
+                        .flatMap(list -> list.between(Math.ceilDiv(amount, 2), Long.MAX_VALUE).reversed().stream())
                         .filter(leg -> leg.time >= from && leg.time <= to));
     }
 
