@@ -26,9 +26,9 @@ beside() {
 
 # Only under beside. Runs a command on those of this process's cores that a slice such as 0:8 names.
 on_cores() {
-  local cores self=$BASHPID
-  cores=$(python3 -c "import os; print(*sorted(os.sched_getaffinity(0))[$1], sep=',')")
-  taskset -cp "$cores" "$self" >/dev/null
+  local chosen self=$BASHPID
+  chosen=$(python3 -c "import os; print(*sorted(os.sched_getaffinity(0))[$1], sep=',')")
+  taskset -cp "$chosen" "$self" >/dev/null
   "${@:2}"
 }
 
