@@ -236,7 +236,6 @@ public final class NodeProcess {
                     warming.onProgress(progress, System.nanoTime());
                 });
                 recorder.start();
-                machine.recallIds();
                 settings.execute(TimeSlices::shorten);
                 settings.every(TimeSlices.REPEAT_NANOS, TimeSlices::shorten);
                 windDown = () -> stop(node, api);

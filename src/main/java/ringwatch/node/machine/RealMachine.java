@@ -215,10 +215,6 @@ public final class RealMachine implements Machine, AutoCloseable {
                 .toList();
     }
 
-    void recallIds() {
-        new RecallPace(loop("recall"), facts).start();
-    }
-
     /** Those that it has made so far. */
     List<QueuedLoop> loops() {
         return List.copyOf(loops);

@@ -76,14 +76,6 @@ public final class FactFolder extends SplitFactStore implements AutoCloseable {
         return rocks.indexBytes();
     }
 
-    /**
-     * Reads some milliseconds' worth of the ids of earlier starts into a filter, which spares the look-ups of new ones. Returns
-     * whether any are left. For one thread, beside any other calls. No answer depends on it.
-     */
-    public boolean recallIds() {
-        return rocks.recallIds();
-    }
-
     /** Until it is closed, the indexes of blocks count in the account, as large as they were at the last flush. Call it once. */
     public synchronized void drawOn(HeapAccount heap) {
         memory = new HeapAccount.Holding(heap);

@@ -53,14 +53,9 @@ final class IdIndex extends WriteBuffer<IdBuffer> {
         return seen.lacking(places);
     }
 
-    synchronized int knownShards() {
-        return seen.knownShards();
-    }
-
-    /** Takes stored ids into the filter. With them, it has all those of the shards below a number. */
-    synchronized void recall(LongList places, int knownShards) {
+    /** Takes stored ids into the filter. */
+    synchronized void recall(LongList places) {
         places.forEach(seen::add);
-        seen.onKnown(knownShards);
     }
 
     /** Takes the ids among the facts. */
@@ -156,7 +151,7 @@ final class IdIndex extends WriteBuffer<IdBuffer> {
         }
     }
 
-    static int shardOf(long place) {
+    private static int shardOf(long place) {
         return (int) (place >>> (DIGEST_BYTES * Byte.SIZE));
     }
 

@@ -30,10 +30,13 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     /** In RocksDB's default family, which is flushed as one with the others. A note's key there is its shard's byte. */
     private static final byte[] LABEL = "label".getBytes(StandardCharsets.UTF_8);
 
+    /** The filter of ids takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
+    private static final int SEEN_IDS_DIVISOR = 4;
+
     private final Database database;
     private final StoredTables tables;
     private final Deletions deletions;
-    private final IdRecall recall;
+    private final StoredFilter filter;
 
     private final ExecutorService sorter = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("sort").daemon().factory());
@@ -41,12 +44,14 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     /** As of the last flush, since it takes a look at every file. */
     private volatile long unmergedBytes;
 
-    private RocksFactStore(Database database, long memoryBytes) {
+    private RocksFactStore(Database database, Path folder, long memoryBytes) {
         this.database = database;
         Executor background = task -> sorter.execute(() -> database.ifOpen(task));
         deletions = new Deletions(database);
-        tables = new StoredTables(database, deletions, memoryBytes, background);
-        recall = new IdRecall(database.column(Family.IDS), tables.ids());
+        var seen = new SeenIds(memoryBytes / SEEN_IDS_DIVISOR);
+        tables = new StoredTables(database, deletions, seen, memoryBytes, background);
+        filter = new StoredFilter(database, folder, tables.ids(), seen);
+        database.step(filter::load);
         unmergedBytes = database.call(database::unmergedBytes);
     }
 
@@ -56,7 +61,13 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
      * @param memoryBytes for unflushed facts and cached blocks. Filters and indexes take about 2 bytes a transfer more
      */
     static RocksFactStore open(Path folder, long memoryBytes) {
-        return new RocksFactStore(new Database(folder, memoryBytes), memoryBytes);
+        var database = new Database(folder, memoryBytes);
+        try {
+            return new RocksFactStore(database, folder, memoryBytes);
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
     }
 
     /** Changes no file, whereas {@link #open} deletes every table that an old or torn manifest does not name. */
@@ -126,6 +137,7 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
             for (int shard : dropped) {
                 deletions.reclaim(shard);
             }
+            filter.storeIfDue();
             unmergedBytes = database.unmergedBytes();
         });
     }
@@ -217,11 +229,6 @@ final class RocksFactStore implements KeyedStore, AutoCloseable {
     @Override
     public BitSet certainlyNewIds(int[] shards, byte[][] digests) {
         return tables.ids().certainlyNew(shards, digests);
-    }
-
-    /** One step of the {@link IdRecall}, on one thread. Returns whether another is needed. */
-    boolean recallIds() {
-        return database.call(recall::step);
     }
 
     @Override

@@ -1,32 +1,25 @@
 package ringwatch.store.disk;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
  * A Bloom filter of all ids in a store, with each one's bits in one word. It turns a new id away with one fetch from
- * memory, where RocksDB needs one or two for each level. It is not saved, so after a restart it may have any id of a shard until
- * {@link IdRecall} has read that shard. Past its capacity it lets more and more through, and stays right.
+ * memory, where RocksDB needs one or two for each level. Past its capacity it lets more and more through, and stays right.
  */
 final class SeenIds {
     private static final int BITS_PER_ID = 5;
     private static final int BIT_NUMBER_BITS = 6;
 
-    private final long[] words;
-    private int knownShards;
+    /** A share of its bits. A full-size node's ids set 30%, and at 50% it errs ten times as often. */
+    private static final double MOST_SET_IN_VAIN = 0.2;
 
-    SeenIds(long bytes, int knownShards) {
+    /** Once the store is open, bits are only ever set. */
+    final long[] words;
+
+    SeenIds(long bytes) {
         words = new long[Math.toIntExact(bytes / Long.BYTES)];
-        this.knownShards = knownShards;
-    }
-
-    /** It has all ids of the shards below this number. */
-    int knownShards() {
-        return knownShards;
-    }
-
-    void onKnown(int shards) {
-        knownShards = shards;
     }
 
     /** Returns true only if the place is certainly new. */
@@ -54,8 +47,21 @@ final class SeenIds {
         return lacking;
     }
 
-    private boolean lacks(long place, long word) {
-        return IdIndex.shardOf(place) < knownShards && (~word & bitsOf(HashCommon.murmurHash3(place))) != 0;
+    /** It never forgets an id that was erased. This says whether it has many more than so many. */
+    boolean isWorn(long ids) {
+        double bits = (double) words.length * Long.SIZE;
+        double expected = -Math.expm1(-BITS_PER_ID * (ids / bits));
+        return Arrays.stream(words).map(Long::bitCount).sum() / bits > expected + MOST_SET_IN_VAIN;
+    }
+
+    /** Differs between filters that would give an id other bits, as one of another size or another release might. */
+    long layout() {
+        long hash = HashCommon.murmurHash3(1L);
+        return HashCommon.mix(((long) words.length << Integer.SIZE) + wordOf(hash)) ^ bitsOf(hash);
+    }
+
+    private static boolean lacks(long place, long word) {
+        return (~word & bitsOf(HashCommon.murmurHash3(place))) != 0;
     }
 
     private int wordOf(long hash) {

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
-import ringwatch.base.model.Keys;
 import ringwatch.store.FactStore.Fact;
 import ringwatch.store.Table;
 
@@ -22,18 +21,12 @@ final class StoredTables {
     /** For any other look-up table. More would gain little, and lengthen the search of a scan. */
     private static final WriteBuffer.Sizes SMALL = new WriteBuffer.Sizes(128 << 10, Long.MAX_VALUE);
 
-    /** The filter of ids takes this part of its memory once more, on the heap. At full size that is 14 bits an id. */
-    private static final int SEEN_IDS_DIVISOR = 4;
-
     private final Map<Table, StoredTable> tables = new EnumMap<>(Table.class);
 
     private final IdIndex ids;
 
-    StoredTables(Database database, Deletions deletions, long memoryBytes, Executor background) {
-        boolean hasNoIds =
-                database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() == 0;
-        var seen = new SeenIds(memoryBytes / SEEN_IDS_DIVISOR, hasNoIds ? Keys.MAX_SHARDS : 0);
-        if (!hasNoIds) {
+    StoredTables(Database database, Deletions deletions, SeenIds seen, long memoryBytes, Executor background) {
+        if (database.db.getColumnFamilyMetaData(database.handle(Family.IDS)).fileCount() > 0) {
             database.compactions(Family.IDS).neverPile();
         }
         var bulk = new WriteBuffer.Sizes(memoryBytes / BULK_DIVISOR, memoryBytes / BULK_DIVISOR / FILE_DIVISOR);

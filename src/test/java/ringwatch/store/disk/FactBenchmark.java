@@ -48,17 +48,20 @@ public final class FactBenchmark {
                     folder.toFile().list().length,
                     Files.readAllLines(Path.of("/proc/self/io")).get(1));
         }
+        timeReads(folder, transfers, accounts);
+        System.out.println("With no stored filter of ids:");
+        Files.deleteIfExists(folder.resolve(StoredFilter.FILE));
+        timeReads(folder, transfers, accounts);
+    }
+
+    private static void timeReads(Path folder, long transfers, long accounts) {
         long start = System.nanoTime();
         try (var facts = FactFolder.open(folder, MEMORY_BYTES)) {
             System.out.printf("open: %d ms%n", (System.nanoTime() - start) / 1_000_000);
             time("new id", transfers, number -> !isKnown(facts, id(~number)));
             start = System.nanoTime();
-            int steps = 1;
-            while (facts.recallIds()) {
-                steps++;
-            }
-            System.out.printf("recall: %d steps, %d ns an id%n", steps, (System.nanoTime() - start) / transfers);
-            time("new id, filtered", transfers, number -> !isKnown(facts, id(~number)));
+            facts.flush();
+            System.out.printf("flush: %d ms%n", (System.nanoTime() - start) / 1_000_000);
             time("old id", transfers, number -> isKnown(facts, id(number)));
             time("transfer", transfers, number -> {
                 var id = id(number);

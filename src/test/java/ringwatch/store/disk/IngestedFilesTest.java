@@ -182,7 +182,8 @@ class IngestedFilesTest {
     void aFetchLeavesTheBuffersRoomToTheWriter() throws RocksDBException {
         try (var database = new Database(folder, 8 << 20)) {
             var leftToOthers = new ArrayList<Runnable>();
-            var tables = new StoredTables(database, new Deletions(database), 8 << 20, leftToOthers::add);
+            var tables = new StoredTables(
+                    database, new Deletions(database), new SeenIds(1 << 20), 8 << 20, leftToOthers::add);
 
             for (int page = 0; page < 100; page++) {
                 tables.addFetched(Stream.generate(this::id).limit(1000).toList());

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
@@ -17,7 +19,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.store.Compaction;
 import ringwatch.store.Damaged;
 import ringwatch.store.FactKey;
 import ringwatch.store.FactStore.Fact;
@@ -25,11 +29,20 @@ import ringwatch.store.Ids;
 import ringwatch.store.Table;
 
 /** A filter that called a stored id new would have a resend saved twice, or an earlier position overwritten. */
-class IdRecallTest {
+class StoredFilterTest {
     private static final int[] SHARDS = {0, 7, 128, 255};
 
-    /** Most of two steps. */
+    /** Its filter is stored when 32,768 ids are not covered. */
+    private static final long MEMORY_BYTES = 2 << 20;
+
     private static final int IDS_OF_A_SHARD = 12_000;
+
+    enum Mishap {
+        LOST,
+        TORN,
+        OLD,
+        ZEROED
+    }
 
     @TempDir
     Path folder;
@@ -38,77 +51,124 @@ class IdRecallTest {
     private final List<Fact> held = new ArrayList<>();
 
     @Test
-    void eachShardGainsItsFilterOnceAllItsIdsAreRead() {
+    void aStoreTurnsNewIdsAwayAsSoonAsItIsOpen() {
         fill();
         try (var facts = open()) {
-            var filtered = new ArrayList<Long>();
-            for (boolean hasMore = true; hasMore; ) {
-                assertThat(certainlyNew(facts, held)).isZero();
-                filtered.add(filteredShards(facts));
-                hasMore = facts.recallIds();
-            }
-
-            assertThat(filtered).containsExactly(0L, 0L, 1L, 2L, 2L, 3L);
-            assertThat(filteredShards(facts)).isEqualTo(SHARDS.length);
-            assertThat(facts.recallIds()).isFalse();
-            assertFinds(facts, held);
+            assertWhole(facts);
         }
+    }
+
+    @Test
+    void anOpeningReadsOnlyTheFilesThatTheStoredFilterDoesNotCover() throws IOException {
+        fill();
+        rot(largestTable());
+        try (var facts = open()) {
+            assertThat(certainlyNew(facts, held)).isZero();
+        }
+
+        Files.delete(filter());
+        assertThatThrownBy(this::open).isInstanceOf(Damaged.class);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void noIdIsLostThroughWritesMovesErasuresAndRestartsBetweenSteps(long seed) {
+    void noIdIsLostThroughWritesMovesErasuresCompactionsAndCrashes(long seed) {
         random = new SplittableRandom(seed);
         fill();
-        for (int steps : new int[] {3, 12}) {
+        for (int start = 0; start < 5; start++) {
             try (var facts = open()) {
-                for (int step = 0; step < steps; step++) {
-                    facts.recallIds();
+                assertThat(certainlyNew(facts, held)).isZero();
+                facts.compact(random.nextBoolean() ? Compaction.NOW : Compaction.PUT_OFF);
+                for (int step = 0; step < 4; step++) {
                     change(facts, SHARDS[random.nextInt(SHARDS.length)]);
-                    assertThat(certainlyNew(facts, held)).isZero();
                 }
                 facts.flush();
-                assertFinds(facts, held);
+                // So many become a file at once, which outlasts the crash though no flush has followed.
+                write(facts, newIds(7, 3_000));
+                facts.onFetched();
             }
+        }
+        try (var facts = open()) {
+            assertWhole(facts);
         }
     }
 
     @Test
-    void idsThatAreWrittenWhileAnotherThreadRecallsAreAllKept() throws Exception {
-        fill();
+    void idsThatAreWrittenWhileAnotherThreadStoresTheFilterAreAllKept() throws Exception {
         try (var facts = open();
                 var threads = Executors.newSingleThreadExecutor()) {
-            var recall = threads.submit(() -> recallAll(facts));
-            for (int batch = 0; batch < 200; batch++) {
-                write(facts, newIds(SHARDS[batch % SHARDS.length], 20));
-                write(facts, repeats(20));
+            for (int round = 0; round < 3; round++) {
+                write(facts, newIds(0, 3 * IDS_OF_A_SHARD));
+                var flush = threads.submit(facts::flush);
+                for (int batch = 0; batch < 200; batch++) {
+                    write(facts, newIds(SHARDS[batch % SHARDS.length], 20));
+                }
+                flush.get();
             }
-            recall.get();
             facts.flush();
+        }
+        try (var facts = open()) {
+            assertWhole(facts);
+        }
+    }
 
-            assertThat(filteredShards(facts)).isEqualTo(SHARDS.length);
-            assertFinds(facts, held);
+    @ParameterizedTest
+    @EnumSource
+    void aSpoiltFilterCostsNoId(Mishap mishap) throws IOException {
+        fill();
+        var earlier = Files.readAllBytes(filter());
+        fill();
+        var bytes = Files.readAllBytes(filter());
+        assertThat(bytes).isNotEqualTo(earlier);
+        switch (mishap) {
+            case LOST -> Files.delete(filter());
+            case TORN -> Files.write(filter(), Arrays.copyOf(bytes, bytes.length / 2));
+            case OLD -> Files.write(filter(), earlier);
+            case ZEROED -> {
+                Arrays.fill(bytes, bytes.length / 2, bytes.length / 2 + 4096, (byte) 0);
+                Files.write(filter(), bytes);
+            }
+        }
+        try (var facts = open()) {
+            assertWhole(facts);
         }
     }
 
     @Test
-    void aRottenBlockIsDamageAndLeavesItsShardUnfiltered() throws IOException {
+    void theFilterOfAnotherStoreWithFilesOfTheSameNamesCoversNothing(@TempDir Path second) throws IOException {
+        fill();
+        var foreign = filter();
+        held.clear();
+        folder = second;
+        fill();
+        Files.copy(foreign, filter(), StandardCopyOption.REPLACE_EXISTING);
         try (var facts = open()) {
-            write(facts, newIds(7, IDS_OF_A_SHARD));
-            facts.flush();
+            assertWhole(facts);
         }
-        try (var facts = open();
-                var files = Files.list(folder)) {
-            var file = files.filter(each ->
-                            each.toString().endsWith(".sst") && each.toFile().length() > 50_000)
-                    .findAny()
-                    .orElseThrow();
-            var bytes = Files.readAllBytes(file);
-            bytes[bytes.length / 4] ^= 1;
-            Files.write(file, bytes, StandardOpenOption.WRITE);
+    }
 
-            assertThatThrownBy(() -> recallAll(facts)).isInstanceOf(Damaged.class);
-            assertThat(certainlyNew(facts, newIds(7, 100))).isZero();
+    @Test
+    void aStoreWithOtherMemoryMakesItsFilterAnew() {
+        fill();
+        try (var facts = RocksFactStore.open(folder, MEMORY_BYTES + 32)) {
+            assertWhole(facts);
+        }
+    }
+
+    @Test
+    void anOpeningForgetsErasedIdsOnceTheyHaveWornTheFilter() {
+        try (var facts = open()) {
+            for (int round = 0; round < 6; round++) {
+                facts.write(newIds(7, 100_000));
+                facts.flush();
+            }
+            facts.drop(7);
+            write(facts, newIds(0, 3 * IDS_OF_A_SHARD));
+            facts.flush();
+            assertThat(certainlyNew(facts, newIds(0, 1_000))).isLessThan(990);
+        }
+        try (var facts = open()) {
+            assertWhole(facts);
         }
     }
 
@@ -174,17 +234,28 @@ class IdRecallTest {
         return new Fact(shard, Table.IDS, FactKey.of(stem, random.nextLong(1, 1L << 40)), FactKey.NONE);
     }
 
-    private long filteredShards(RocksFactStore facts) {
-        return Arrays.stream(SHARDS)
-                .filter(shard -> certainlyNew(facts, newIds(shard, 100)) > 90)
-                .count();
+    private void assertWhole(RocksFactStore facts) {
+        assertThat(certainlyNew(facts, held)).isZero();
+        assertThat(certainlyNew(facts, newIds(0, 1_000))).isGreaterThan(990);
+        assertFinds(facts, held);
     }
 
-    private static void recallAll(RocksFactStore facts) {
-        boolean hasMore = true;
-        while (hasMore) {
-            hasMore = facts.recallIds();
+    private Path filter() {
+        return folder.resolve(StoredFilter.FILE);
+    }
+
+    private Path largestTable() throws IOException {
+        try (var files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".sst"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
         }
+    }
+
+    private static void rot(Path file) throws IOException {
+        var bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 4] ^= 1;
+        Files.write(file, bytes, StandardOpenOption.WRITE);
     }
 
     private static int certainlyNew(RocksFactStore facts, List<Fact> ids) {
@@ -211,6 +282,6 @@ class IdRecallTest {
     }
 
     private RocksFactStore open() {
-        return RocksFactStore.open(folder, 8 << 20);
+        return RocksFactStore.open(folder, MEMORY_BYTES);
     }
 }
