@@ -22,7 +22,7 @@ import ringwatch.store.Table;
  * the alert that it follows from, so a reader asks every shard. A strong alert's own transfer is left out, since that has a
  * {@link Indexes.Finding}.
  */
-public final class Citations {
+public record Citations(Keys keys, Facts facts) {
     /** A transfer. Its position tells it from an earlier one with its id. */
     public record Cited(Name id, long position) {}
 
@@ -49,14 +49,6 @@ public final class Citations {
 
     /** Ends a case's id in the keys of watched alerts, which so stand together just before its others. UTF-8 never has it. */
     private static final byte WATCHED = -2;
-
-    private final Keys keys;
-    private final Facts facts;
-
-    public Citations(Keys keys, Facts facts) {
-        this.keys = keys;
-        this.facts = facts;
-    }
 
     public static List<FactStore.Fact> factsOf(Keys keys, int shard, String caseId, Alert alert) {
         var value = POSITIONS.encode(new Positions(alert.position(), alert.announcedThrough()));

@@ -19,7 +19,7 @@ import ringwatch.store.Table;
 import ringwatch.store.Transfers;
 
 /** Decision rows, on the shard of their transfer's id: found by position, and in the order of the feed. */
-public final class RowSink {
+public record RowSink(Facts facts) {
     private static final Codec<Row> ROW = Codec.of(Row.class);
 
     /** Asks for the first transfer with an id, if it is at or below a position, and perhaps for its {@link Aliases}. */
@@ -38,12 +38,6 @@ public final class RowSink {
     public record Stretch(long after, long through) implements Question.Query<Rows> {}
 
     public record Rows(List<Change.Decided> rows) {}
-
-    private final Facts facts;
-
-    public RowSink(Facts facts) {
-        this.facts = facts;
-    }
 
     public static List<FactStore.Fact> factsOf(int shard, Change.Decided decided) {
         var number = FactKey.of(decided.number());

@@ -12,20 +12,12 @@ import ringwatch.store.Scrub;
  * Reads all stored files slowly, again and again, so that a rotten block is found while the other copies are sound. Damage
  * ends this start, and the next fetches the damaged shard anew. Owned by the upkeep loop.
  */
-public final class Scrubber {
+public record Scrubber(Loop loop, GraphWriter.Stores stores) {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
     private static final long BYTES_PER_SECOND = 4 << 20;
     private static final long LEAST_PAUSE_NANOS = Nanos.millis(10);
     private static final long FIRST_REST_NANOS = Duration.ofMinutes(15).toNanos();
     private static final long REST_NANOS = Duration.ofHours(6).toNanos();
-
-    private final Loop loop;
-    private final GraphWriter.Stores stores;
-
-    public Scrubber(Loop loop, GraphWriter.Stores stores) {
-        this.loop = loop;
-        this.stores = stores;
-    }
 
     public void start() {
         loop.after(FIRST_REST_NANOS, this::pass);

@@ -14,7 +14,7 @@ import ringwatch.cluster.reads.Reads;
 import ringwatch.serve.casework.CaseFile.Exhibit;
 
 /** Gathers what is shown with alerts. An alert whose own transfer is forgotten has no exhibit. */
-final class Exhibits {
+record Exhibits(Archive archive, Gradings gradings) {
     record Kept(Map<Name, TransferFile> byId) {
         /** A cited id may be forgotten, and even belong to a later transfer by now. */
         Stream<TransferFile> of(Alert alert, Collection<Name> cited) {
@@ -22,14 +22,6 @@ final class Exhibits {
                     .flatMap(id -> Stream.ofNullable(byId.get(id)))
                     .filter(file -> file.position() <= alert.position());
         }
-    }
-
-    private final Archive archive;
-    private final Gradings gradings;
-
-    Exhibits(Archive archive, Gradings gradings) {
-        this.archive = archive;
-        this.gradings = gradings;
     }
 
     void read(Reads reads, List<Alert> alerts, Consumer<List<Exhibit>> done) {

@@ -30,7 +30,7 @@ import ringwatch.store.reference.Span;
  * Reads the {@link Grading} of alerts. The search for a strong finding leaves no trace when it fails, so the evidence of a weak
  * alert is examined here, when someone looks at it. Nothing is decided by that.
  */
-final class Gradings {
+record Gradings(Archive archive, Edges edges) {
     @WireId(724)
     record RulesOf(long version) implements Question.Query<Rules> {}
 
@@ -53,14 +53,6 @@ final class Gradings {
     private record Asked(int exhibit, Suspicion suspicion) {}
 
     private record InRing(Alert alert, Name account) {}
-
-    private final Archive archive;
-    private final Edges edges;
-
-    Gradings(Archive archive, Edges edges) {
-        this.archive = archive;
-        this.edges = edges;
-    }
 
     void serve(Answers answers) {
         answers.serve(

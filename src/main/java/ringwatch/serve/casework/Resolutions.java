@@ -16,7 +16,7 @@ import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
 /** The feed of releases and rejections. Its cursor is a position, and it lists only the one that counted for each transfer. */
-final class Resolutions {
+record Resolutions(Archive archive) {
     @WireId(706)
     record Scan(String bank, long through, Rank from, int wanted) implements Question.Query<Hits> {}
 
@@ -33,12 +33,6 @@ final class Resolutions {
     }
 
     record Hits(List<Hit> items, @Nullable Rank next) implements ListMerge.Part<Hit> {}
-
-    private final Archive archive;
-
-    Resolutions(Archive archive) {
-        this.archive = archive;
-    }
 
     void serve(Answers answers) {
         answers.serve(Scan.class, Hits.class, (shard, ask) -> scan(shard, ask, _ -> true, _ -> false));

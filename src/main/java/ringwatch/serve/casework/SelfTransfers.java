@@ -15,7 +15,7 @@ import ringwatch.store.SelfPayers;
 import ringwatch.store.Transfers;
 
 /** Finds an account's transfers to itself. They make no edges, and their index has no shards, so all shards are asked for them. */
-final class SelfTransfers {
+record SelfTransfers(Archive archive) {
     private static final int MAX_COUNTED = 10_000;
 
     @WireId(721)
@@ -31,12 +31,6 @@ final class SelfTransfers {
 
     /** Oldest first. */
     record Found(Count count, List<TransferFile> files) {}
-
-    private final Archive archive;
-
-    SelfTransfers(Archive archive) {
-        this.archive = archive;
-    }
 
     void serve(Answers answers) {
         answers.serve(Of.class, Latest.class, (_, ask) -> latest(ask.account, ask.position));

@@ -34,7 +34,7 @@ import ringwatch.serve.casework.Standing.Objection;
 import ringwatch.serve.query.Inquiries.Moment;
 
 /** Gathers the {@link Standing} of transfers. This alone knows what speaks against paying one. Owned by the query loop. */
-final class Standings {
+record Standings(Archive archive, CitingCases citingCases, WarningSearch warnings) {
     /** Of the cases that only cite a transfer, so many are read as a whole. Each is an objection while it is open. */
     private static final int CITING_CASES_READ = 4;
 
@@ -47,16 +47,6 @@ final class Standings {
     record Purpose(List<String> cases, boolean paysFindings) {
         static final Purpose PERSON = new Purpose(List.of(), true);
         static final Purpose EXPIRY = new Purpose(List.of(), false);
-    }
-
-    private final Archive archive;
-    private final CitingCases citingCases;
-    private final WarningSearch warnings;
-
-    Standings(Archive archive, CitingCases citingCases, WarningSearch warnings) {
-        this.warnings = warnings;
-        this.archive = archive;
-        this.citingCases = citingCases;
     }
 
     /** The files were read after {@code checked} was. */

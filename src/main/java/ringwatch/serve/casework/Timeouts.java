@@ -16,7 +16,7 @@ import ringwatch.store.FactKey;
 import ringwatch.store.Table;
 
 /** Reads timeouts by the thousand, for {@link LateReleases}. Nodes know its questions from format 6 on. */
-final class Timeouts {
+record Timeouts(Archive archive, Standings standings) {
     /** A transfer that timed out, and the shard of its id. */
     record Timeout(int shard, long position) {}
 
@@ -36,14 +36,6 @@ final class Timeouts {
         static Known of(Ledger ledger, LatelyCited cited) {
             return new Known(new Checked(Long.MAX_VALUE, _ -> false, Requests.of(ledger)), cited.mayBeCited());
         }
-    }
-
-    private final Archive archive;
-    private final Standings standings;
-
-    Timeouts(Archive archive, Standings standings) {
-        this.archive = archive;
-        this.standings = standings;
     }
 
     void serve(Answers answers) {

@@ -25,7 +25,7 @@ import ringwatch.store.Ref;
  * So the rounds follow the trace's depth and not its width, and of a hub's list it reads only the stretches in which the hub had the money.
  * A transfer costs far more to read than an edge, so it is read only once its edge has carried some.
  */
-final class Tracer {
+record Tracer(Archive archive, Edges edges) {
     private static final int FIRST_STRETCH = 8;
     private static final int MOST_GROWTHS = 3;
     private static final int MAX_ROUNDS = 120;
@@ -42,14 +42,6 @@ final class Tracer {
     @WireId(744)
     record PaidAfter(Name account, Place after, long untilMicros, int most, long announcedThrough, long position)
             implements Question.Query<Stretch> {}
-
-    private final Archive archive;
-    private final Edges edges;
-
-    Tracer(Archive archive, Edges edges) {
-        this.archive = archive;
-        this.edges = edges;
-    }
 
     void serve(Answers answers) {
         answers.serve(PaidAfter.class, Stretch.class, (_, ask) -> stretch(ask));

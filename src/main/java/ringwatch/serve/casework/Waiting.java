@@ -23,7 +23,7 @@ import ringwatch.serve.query.Results;
  * The transfers that wait, of one bank or of all, in the order of their decisions. Those that were stopped before format 6 come first,
  * since only the hub's two older lists have them. So a cursor is a {@link Source} and a place in it.
  */
-final class Waiting {
+record Waiting(Archive archive, StopLists lists) {
     private static final int PLACE_BITS = 56;
 
     @WireId(750)
@@ -48,14 +48,6 @@ final class Waiting {
         long end() {
             return cursor(Source.STOPPED, moment.rows());
         }
-    }
-
-    private final Archive archive;
-    private final StopLists lists;
-
-    Waiting(Archive archive, StopLists lists) {
-        this.archive = archive;
-        this.lists = lists;
     }
 
     void serve(Answers answers) {

@@ -25,7 +25,7 @@ import ringwatch.serve.query.Inquiries.Moment;
 import ringwatch.store.reference.Reports;
 
 /** The one way to the {@link Warnings} of any transfer, case or account. Owned by the query loop. */
-final class WarningSearch {
+record WarningSearch(Archive archive, CaseIndexes indexes) {
     /** It holds no more alerts than these at a time, however large the cases are. */
     private static final int ALERTS_PER_ROUND = 512;
 
@@ -49,14 +49,6 @@ final class WarningSearch {
 
     /** @param reports the newest against an account */
     record Said(History history, List<Reports.Filed> reports) {}
-
-    private final Archive archive;
-    private final CaseIndexes indexes;
-
-    WarningSearch(Archive archive, CaseIndexes indexes) {
-        this.archive = archive;
-        this.indexes = indexes;
-    }
 
     void serve(Answers answers) {
         var reports = new Reports(archive.keys, archive.facts);

@@ -29,7 +29,7 @@ import ringwatch.tools.command.NodeReport;
 import ringwatch.tools.command.StatusPoll;
 
 /** Starts and stops the nodes of a cluster as processes of this machine. */
-public final class LocalNodes {
+public record LocalNodes(ClusterFolder folder, PrintWriter progress) {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration ANSWER_PATIENCE = Duration.ofSeconds(3);
     private static final Duration REMIND_EVERY = Duration.ofSeconds(15);
@@ -40,14 +40,6 @@ public final class LocalNodes {
     private static final Duration REAP_PATIENCE = Duration.ofSeconds(2);
     private static final int LOG_TAIL_BYTES = 64 << 10;
     private static final int LOG_TAIL_LINES = 20;
-
-    private final ClusterFolder folder;
-    private final PrintWriter progress;
-
-    public LocalNodes(ClusterFolder folder, PrintWriter progress) {
-        this.folder = folder;
-        this.progress = progress;
-    }
 
     /** Starts each node that is not running, and returns when all are ready that still belong to the cluster. */
     public void up(Duration patience) throws IOException, InterruptedException {

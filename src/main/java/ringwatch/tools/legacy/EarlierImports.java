@@ -18,12 +18,7 @@ import ringwatch.tools.dataset.Table;
 import ringwatch.tools.dataset.TableRow;
 
 /** Asks a cluster for a file under each name that an earlier release may have given it. */
-public final class EarlierImports implements EarlierReleases {
-    private final RingwatchClient client;
-
-    public EarlierImports(RingwatchClient client) {
-        this.client = client;
-    }
+public record EarlierImports(RingwatchClient client) implements EarlierReleases {
 
     @Override
     public List<OtherReading> readingsOf(Table table) throws IOException {

@@ -16,18 +16,7 @@ import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.store.Facts;
 
 /** The reason {@code reported}. Only a payee that was ever reported, and is not known to be exempt, takes a {@link ReportSearch}. */
-public final class ReportCheck implements Check {
-    private final Keys keys;
-    private final Facts facts;
-    private final Filters filters;
-    private final Turns.Giver turns;
-
-    public ReportCheck(Keys keys, Facts facts, Filters filters, Turns.Giver turns) {
-        this.keys = keys;
-        this.facts = facts;
-        this.filters = filters;
-        this.turns = turns;
-    }
+public record ReportCheck(Keys keys, Facts facts, Filters filters, Turns.Giver turns) implements Check {
 
     @Override
     public void serve(Answers answers) {
