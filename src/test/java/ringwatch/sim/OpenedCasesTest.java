@@ -102,7 +102,7 @@ class OpenedCasesTest {
     }
 
     private List<CaseQueue.Row> oldest() {
-        var filter = new CaseQueue.Filter(CaseQueue.View.OLDEST, List.of(Reason.MULE), 0, "ana");
+        var filter = new CaseQueue.Filter(CaseQueue.View.OLDEST, List.of(Reason.MULE), 0, "ana", "");
         return staff.read(node -> node.casework().queue(filter, Rank.FIRST, 10)).items();
     }
 }

@@ -312,7 +312,7 @@ class RetentionTest {
                 node.casework().caseFile(cluster.witness.alerts.getFirst().caseId(), 0, 10));
         assertThat(Sentence.of(file.exhibits().getFirst(), Currency.getInstance("EUR")))
                 .contains("outlived the retention");
-        var largest = new CaseQueue.Filter(CaseQueue.View.LARGEST, List.of(Reason.RING), 0, "ada");
+        var largest = new CaseQueue.Filter(CaseQueue.View.LARGEST, List.of(Reason.RING), 0, "ada", "");
         assertThat(cluster.ask(node -> node.casework().queue(largest, Rank.FIRST, 10))
                         .items())
                 .hasSize(1);

@@ -54,9 +54,6 @@ public final class CaseQueue {
             long minAmountMinor,
             String asker,
             @Since(6) String bank) {
-        public Filter(View view, List<Reason> reasons, long minAmountMinor, String asker) {
-            this(view, reasons, minAmountMinor, asker, "");
-        }
 
         boolean passes(Alert alert) {
             return alert.amountMinor() >= minAmountMinor

@@ -22,10 +22,6 @@ public record OutcomeHistory(
     /** Files are read by the thousand, so each lists only its last outcomes. No transfer has more before format 7. */
     static final int MOST_IN_A_FILE = 210;
 
-    public OutcomeHistory(List<OutcomeSink.Told> entries) {
-        this(entries, null);
-    }
-
     static OutcomeHistory read(Facts facts, int shard, long transferPosition, long through, int most) {
         var last = new ArrayDeque<OutcomeSink.Told>(0);
         var earlier = new @Nullable Tally[1];

@@ -170,8 +170,8 @@ class FakeService implements Service, Intake, Results, Imports {
 
     @Override
     public CompletableFuture<Read<TransferFile>> fileOf(StoredTransfer found) {
-        return found(
-                new TransferFile(found, List.of(), List.of(), new History(List.of()), new OutcomeHistory(List.of())));
+        return found(new TransferFile(
+                found, List.of(), List.of(), new History(List.of()), new OutcomeHistory(List.of(), null)));
     }
 
     @Override

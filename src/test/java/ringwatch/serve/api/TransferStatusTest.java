@@ -69,7 +69,11 @@ class TransferStatusTest {
             }
         }
         return new TransferFile(
-                stored(story.getFirst()), List.of(), List.of(), new History(actions), new OutcomeHistory(outcomes));
+                stored(story.getFirst()),
+                List.of(),
+                List.of(),
+                new History(actions),
+                new OutcomeHistory(outcomes, null));
     }
 
     private static StoredTransfer stored(String how) {
@@ -92,6 +96,7 @@ class TransferStatusTest {
     }
 
     private static OutcomeSink.Told outcome(Kind kind, long amountMinor, boolean undoes) {
-        return new OutcomeSink.Told(3, new PaymentOutcome(ID, 1, kind, "", amountMinor, "", undoes, "north", 1));
+        return new OutcomeSink.Told(
+                3, new PaymentOutcome(ID, 1, kind, "", amountMinor, "", undoes, "north", 1, 0, 0, 0));
     }
 }

@@ -281,7 +281,8 @@ final class Office {
     void undo(Name id, PaymentOutcome.Kind how) {
         long at = standing(id, position).file().position();
         boolean isReturn = how == PaymentOutcome.Kind.RETURNED;
-        var outcome = new PaymentOutcome(id, at, how, isReturn ? "R1" : "", isReturn ? 1 : 0, "", true, "north", 1);
+        var outcome =
+                new PaymentOutcome(id, at, how, isReturn ? "R1" : "", isReturn ? 1 : 0, "", true, "north", 1, 0, 0, 0);
         facts.write(OutcomeSink.factsOf(keys, ++position, outcome));
     }
 
@@ -290,7 +291,7 @@ final class Office {
     }
 
     Listing<CaseQueue.Row> queue(CaseQueue.View view, List<Reason> reasons, long minAmount, int limit) {
-        return queue(new CaseQueue.Filter(view, reasons, minAmount, "ana"), Rank.FIRST, limit);
+        return queue(new CaseQueue.Filter(view, reasons, minAmount, "ana", ""), Rank.FIRST, limit);
     }
 
     Listing<CaseQueue.Row> queue(CaseQueue.Filter filter, Rank start, int limit) {
