@@ -2,6 +2,7 @@ package ringwatch.store;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import ringwatch.base.model.Since;
 
 /**
  * Reads the edges of this node's shards, from any thread and with no lock. Accounts are keys. A read names a position,
@@ -47,6 +48,7 @@ public interface Edges {
      *
      * @param pastRef unless it is {@link #FROM_THE_FIRST}, the edges of the nearest time are left out through this ref
      * @param unwanted unless it is {@link #NOBODY}, a slice may leave out any of the edges with this key at their far end
+     * @param forgottenThrough the edges at or below this position are left out. Erasing them takes many minutes
      */
     record Band(
             long account,
@@ -56,7 +58,8 @@ public interface Edges {
             long minTime,
             long maxTime,
             long pastRef,
-            long unwanted) {
+            long unwanted,
+            @Since(7) long forgottenThrough) {
         /** So the ref of any cut serves as that of the band beyond it. */
         public static final long FROM_THE_FIRST = Cut.ALL;
 
@@ -74,18 +77,29 @@ public interface Edges {
                 long minTime,
                 long maxTime,
                 long pastRef) {
-            this(account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, NOBODY);
+            this(account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, NOBODY, 0);
         }
 
         public Band without(long farEnd) {
-            return new Band(account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, farEnd);
+            return new Band(account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, farEnd, forgottenThrough);
+        }
+
+        public Band above(long position) {
+            return position <= forgottenThrough
+                    ? this
+                    : new Band(account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, unwanted, position);
+        }
+
+        /** The lowest that an edge in it can have. */
+        public long minRef() {
+            return forgottenThrough == 0 ? 0 : Ref.of(forgottenThrough + 1, 0);
         }
 
         public long nearTime() {
             return direction == Direction.OUT ? minTime : maxTime;
         }
 
-        /** Whether an edge lies in it, whatever its amount. */
+        /** Whether an edge lies in it, whatever its amount and age. */
         public boolean spans(long time, long ref) {
             return time >= minTime
                     && time <= maxTime
@@ -95,9 +109,9 @@ public interface Edges {
         /** What is left of it beyond a place in it. */
         public Band beyond(Cut cut) {
             int step = cut.ref == Cut.ALL ? 1 : 0;
-            return direction == Direction.OUT
-                    ? new Band(account, direction, minAmount, maxAmount, cut.time + step, maxTime, cut.ref, unwanted)
-                    : new Band(account, direction, minAmount, maxAmount, minTime, cut.time - step, cut.ref, unwanted);
+            long from = direction == Direction.OUT ? cut.time + step : minTime;
+            long to = direction == Direction.OUT ? maxTime : cut.time - step;
+            return new Band(account, direction, minAmount, maxAmount, from, to, cut.ref, unwanted, forgottenThrough);
         }
     }
 

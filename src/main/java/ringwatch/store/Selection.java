@@ -15,15 +15,13 @@ public final class Selection {
     private final Edges.Band band;
     private final Order order;
     private final int most;
-    private final long forgottenThrough;
     private final List<Edge> edges = new ArrayList<>();
 
     /** It wants at least one edge, and none at or below the forgotten position. */
     public Selection(Edges.Band band, Order order, int most, long forgottenThrough) {
-        this.band = band;
+        this.band = band.above(forgottenThrough);
         this.order = order;
         this.most = most;
-        this.forgottenThrough = forgottenThrough;
     }
 
     public Edges.Band band() {
@@ -32,7 +30,7 @@ public final class Selection {
 
     /** The end from which edges are best offered. Forgotten ones lie at the early end, and those above a position at the late one. */
     public boolean readsEarliestFirst() {
-        return order == Order.ANY ? forgottenThrough == 0 : order == Order.EARLIEST;
+        return order == Order.ANY ? band.forgottenThrough() == 0 : order == Order.EARLIEST;
     }
 
     /** Whether no further edge can change it. */
@@ -49,7 +47,7 @@ public final class Selection {
         if (amountMinor < band.minAmount()
                 || amountMinor > band.maxAmount()
                 || !band.spans(timeMicros, ref)
-                || Ref.position(ref) <= forgottenThrough
+                || ref < band.minRef()
                 || !hasRoomAt(timeMicros)) {
             return;
         }

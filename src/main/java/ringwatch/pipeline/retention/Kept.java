@@ -97,7 +97,7 @@ public final class Kept implements Facts {
         return new Edges() {
             @Override
             public Slice slice(Band band, int limit, long position) {
-                return edges.slice(band, limit, position).above(cutoffs.latest().edges());
+                return edges.slice(band.above(cutoffs.latest().edges()), limit, position);
             }
 
             @Override

@@ -33,7 +33,7 @@ record EdgeBounds(long maxAmount, long minTime, long maxTime, long minRef, long 
 
     /** Amounts are not compared. */
     boolean reaches(Band band, long lastRef) {
-        return minTime <= band.maxTime() && maxTime >= band.minTime() && minRef <= lastRef;
+        return minTime <= band.maxTime() && maxTime >= band.minTime() && minRef <= lastRef && maxRef >= band.minRef();
     }
 
     boolean contains(EdgeBounds other) {

@@ -80,6 +80,9 @@ final class Run extends SortedEdges implements Source {
     /** Two threads may find them at once, to the same result. */
     private volatile @Nullable List<LargestAccounts.Sized> largest;
 
+    /** Made once some edges here are forgotten. */
+    private volatile @Nullable ZoneAges ages;
+
     private Run(Footer footer, CheckedBytes bytes, CheckedBytes indexBytes, @Nullable ColdEntries cold) {
         this.indexBytes = indexBytes;
         this.cold = cold;
@@ -304,6 +307,19 @@ final class Run extends SortedEdges implements Source {
     boolean zoneOverlaps(int index, long minAmount, long maxAmount) {
         long zone = footer.zonesOffset() + zoneOffset(index / ZONE_EDGES);
         return indexBytes.word(zone) <= maxAmount && indexBytes.word(zone + Long.BYTES) >= minAmount;
+    }
+
+    @Override
+    int zonesBelow(long ref, int first, int step) {
+        if (ref <= bounds.minRef()) {
+            return 0;
+        }
+        var known = ages;
+        if (known == null) {
+            known = new ZoneAges(this);
+            ages = known;
+        }
+        return known.zonesBelow(ref, first, step);
     }
 
     private static long zoneOffset(int zone) {

@@ -69,12 +69,12 @@ final class Selector implements Source.Parts {
             if (key < firstKey || key >= endKey || !selection.hasRoomAt(SortKey.timeOf(key))) {
                 return;
             }
-            boolean skipsZone = index % ZONE_EDGES == (rising ? 0 : ZONE_EDGES - 1)
-                    && !edges.zoneOverlaps(index, band.minAmount(), band.maxAmount());
-            if (!skipsZone) {
+            int step = rising ? 1 : -1;
+            int misses = index % ZONE_EDGES == (rising ? 0 : ZONE_EDGES - 1) ? edges.missesFrom(index, step, band) : 0;
+            if (misses == 0) {
                 offer(edges, index);
             }
-            index += (rising ? 1 : -1) * (skipsZone ? ZONE_EDGES : 1);
+            index += step * Math.max(1, misses);
         }
     }
 

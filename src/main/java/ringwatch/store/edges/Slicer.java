@@ -36,6 +36,7 @@ final class Slicer implements Source.Parts {
     private final Band band;
     private final boolean earliestFirst;
     private final int limit;
+    private final long minRef;
     private final long maxRef;
     private final Rests rests;
     private long[] found = NO_EDGES;
@@ -45,6 +46,7 @@ final class Slicer implements Source.Parts {
     Slicer(Band band, int limit, long maxRef) {
         this.band = band;
         this.limit = Math.max(1, limit);
+        this.minRef = band.minRef();
         this.maxRef = maxRef;
         earliestFirst = band.direction() == Direction.OUT;
         rests = new Rests(earliestFirst);
@@ -93,7 +95,7 @@ final class Slicer implements Source.Parts {
     private void addMatches(SortedEdges edges, int from, int to) {
         for (int index = from; index < to; index++) {
             long amount = edges.amount(index);
-            if (isInBand(amount) && edges.ref(index) <= maxRef) {
+            if (isInBand(amount) && isSeen(edges.ref(index))) {
                 add(edges, SortKey.bucket(amount), index, index + 1);
             }
         }
@@ -145,13 +147,12 @@ final class Slicer implements Source.Parts {
         long amount = edges.amount(index);
         long ref = edges.ref(index);
         int step = 1;
-        if (isInBand(amount) && ref <= maxRef) {
+        if (isInBand(amount) && isSeen(ref)) {
             keep(edges.other(index), amount, rank(nearest.rank), ref);
             step = band.unwanted() == Band.NOBODY ? 1 : Math.max(1, unwantedAhead(nearest));
-        } else if (entersZone(index) && !edges.zoneOverlaps(index, band.minAmount(), band.maxAmount())) {
-            step = ZONE_EDGES;
         } else {
-            misses++;
+            step = Math.max(1, entersZone(index) ? edges.missesFrom(index, earliestFirst ? 1 : -1, band) : 0);
+            misses += step == 1 ? 1 : 0;
         }
         skip(nearest, step);
         passMisses(nearest);
@@ -166,8 +167,9 @@ final class Slicer implements Source.Parts {
     /** Over half of what a band's outer buckets hold lies outside it, and need not queue. It stops at the next zone. */
     private void passMisses(Rest rest) {
         while (rest.low < rest.high && !entersZone(rests.nearIndex(rest))) {
-            long amount = rest.edges.amount(rests.nearIndex(rest));
-            if (isInBand(amount) || SortKey.bucket(amount) != rest.bucket) {
+            int index = rests.nearIndex(rest);
+            long amount = rest.edges.amount(index);
+            if ((isInBand(amount) && (minRef == 0 || rest.edges.ref(index) >= minRef)) || SortKey.bucket(amount) != rest.bucket) {
                 return;
             }
             misses++;
@@ -234,6 +236,10 @@ final class Slicer implements Source.Parts {
 
     private boolean isInBand(long amount) {
         return amount >= band.minAmount() && amount <= band.maxAmount();
+    }
+
+    private boolean isSeen(long ref) {
+        return ref >= minRef && ref <= maxRef;
     }
 
     private boolean entersZone(int index) {

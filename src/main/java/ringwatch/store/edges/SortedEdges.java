@@ -1,5 +1,7 @@
 package ringwatch.store.edges;
 
+import ringwatch.store.Edges.Band;
+
 import java.util.Arrays;
 
 /** Numbered edges that never change. Those of one list stand together, in the order of their {@link SortKey}. */
@@ -48,6 +50,19 @@ abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {
 
     /** False only if no edge in the zone of this one has an amount in the range. */
     abstract boolean zoneOverlaps(int index, long minAmount, long maxAmount);
+
+    /** For an edge by which a read enters its zone: how many edges from it on, in a direction, surely lie outside a band. */
+    final int missesFrom(int index, int step, Band band) {
+        if (!zoneOverlaps(index, band.minAmount(), band.maxAmount())) {
+            return ZONE_EDGES;
+        }
+        return band.forgottenThrough() == 0 ? 0 : ZONE_EDGES * zonesBelow(band.minRef(), index / ZONE_EDGES, step);
+    }
+
+    /** As {@link ZoneAges#zonesBelow}. */
+    int zonesBelow(long ref, int first, int step) {
+        return 0;
+    }
 
     /** Whether a slice counts all that it leaves of a part as remaining, since finding the band's far end might need the disk. */
     boolean isCountedWhole() {

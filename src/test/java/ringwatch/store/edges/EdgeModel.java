@@ -39,6 +39,7 @@ record EdgeModel(List<Edge> edges) {
                     && amount <= band.maxAmount()
                     && time >= band.minTime()
                     && time <= band.maxTime()
+                    && ref >= band.minRef()
                     && (band.pastRef() == 0
                             || time != band.nearTime()
                             || (direction == Direction.OUT ? ref > band.pastRef() : ref < band.pastRef()));
@@ -108,6 +109,14 @@ record EdgeModel(List<Edge> edges) {
                         .isEqualTo((order == Selection.Order.EARLIEST ? times : times.reversed())
                                 .subList(0, given.size()));
             }
+        }
+    }
+
+    /** The band's first two. */
+    void checkSlices(Edges store, Band band, int limit, long position) {
+        var first = checkSlice(store, band, limit, position);
+        if (first.remaining() > 0) {
+            checkSlice(store, band.beyond(first.cut()), limit, position);
         }
     }
 

@@ -177,6 +177,7 @@ final class StoreHistory {
                     pick(time, timeBound, Long.MAX_VALUE));
             int limit = random.nextInt(1, 40);
             model.checkSelections(store, band, limit, i % 2 * position / 2, position);
+            model.checkSlices(store, band.above(position * (i + 1) / 5), limit, position);
             var slice = model.checkSlice(store, band, limit, position);
             if (slice.remaining() > 0) {
                 assertThat(EdgeModel.edgesOf(band, slice)).hasSize(limit);

@@ -156,9 +156,9 @@ final class DeadEnds implements Thinner {
         goOn();
     }
 
-    /** Once the graph has turned over, the room that old scans take is needed for new ones. */
+    /** Once the graph has turned over, the room that old scans take may be needed for new ones. Searches are dear until those have ended. */
     synchronized void onForgot(Cutoff cutoff) {
-        if (cutoff.edges() > lastClearedAt) {
+        if (cutoff.edges() > lastClearedAt && (isFull() || thinnings.size() == MAX_THINNED_HUBS)) {
             lastClearedAt = cutoff.since();
             forget();
         }
@@ -244,11 +244,14 @@ final class DeadEnds implements Thinner {
         });
     }
 
+    private boolean isFull() {
+        return thinnings.stream().mapToLong(Thinning::scanned).sum() >= limits.maxEdges;
+    }
+
     /** Null if there is no room for more. */
     private @Nullable Thinning thinningOf(long hub) {
         var known = thinnings.stream().filter(thinning -> thinning.hub == hub).findFirst();
-        if (thinnings.stream().mapToLong(Thinning::scanned).sum() >= limits.maxEdges
-                || (known.isEmpty() && thinnings.size() == MAX_THINNED_HUBS)) {
+        if (isFull() || (known.isEmpty() && thinnings.size() == MAX_THINNED_HUBS)) {
             listed.remove(hub);
             return null;
         }

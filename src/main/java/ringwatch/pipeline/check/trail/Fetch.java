@@ -32,7 +32,8 @@ record Fetch(
         void accept(int[] items, Edges.Slice[] slices);
     }
 
-    void start(List<Wanted> wanted, Reads reads, Runnable beforeQuestions, Receiver then) {
+    void start(List<Wanted> all, Reads reads, Runnable beforeQuestions, Receiver then) {
+        var wanted = forgottenThrough == 0 ? all : all.stream().map(this::kept).toList();
         var asked = new int[wanted.size()];
         var hits = new int[wanted.size()];
         var views = new CachedList.View[wanted.size()];
@@ -55,6 +56,10 @@ record Fetch(
             int[] items = Arrays.copyOf(hits, cached);
             reads.after(0, _ -> read(wanted, items, views, then));
         }
+    }
+
+    private Wanted kept(Wanted one) {
+        return new Wanted(one.band().above(forgottenThrough), one.limit(), one.followedBy());
     }
 
     private void ask(List<Wanted> wanted, int[] asked, int count, Reads reads, Receiver then) {

@@ -102,6 +102,7 @@ record ThinnedList(Edges.Cut through, List<long[]> pages, int size) {
         return page[at + FOLLOWED_FROM] <= wanted.followedBy()
                 && page[at + AMOUNT] >= wanted.band().minAmount()
                 && page[at + AMOUNT] <= wanted.band().maxAmount()
+                && page[at + REF] >= wanted.band().minRef()
                 && Ref.position(page[at + REF]) <= position;
     }
 

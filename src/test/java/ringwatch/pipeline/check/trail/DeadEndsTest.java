@@ -108,14 +108,34 @@ final class DeadEndsTest {
     }
 
     @Test
-    void aHubIsScannedAnewOnceTheGraphHasTurnedOver() {
-        var bank = payrollAfterItsScan();
+    void aHubIsScannedAnewOnceTheGraphHasTurnedOverAndNoRoomIsLeft() {
+        var usual = DeadEnds.Limits.DEFAULT;
+        var cramped = new DeadEnds.Limits(
+                usual.busyEdges(), usual.listedEdges(), usual.stretchEdges(), EMPLOYEES / 2, usual.thinning());
+        var bank = afterItsScan(payroll(new Bank(new Keys(1, 8), Integer.MAX_VALUE, 1, Bank.LIMITS, cramped)));
+        assertThat(bank.rings.deadEnds.hubs()).hasSize(1);
+
+        assertThat(workAfterForgetting(bank, 1)).isGreaterThan(1000);
+        assertThat(bank.rings.deadEnds.hubs()).isEmpty();
+    }
+
+    @Test
+    void aScanOutlastsACutoffWhileThereIsRoom() {
+        assertThat(workAfterForgetting(payrollAfterItsScan(), 1)).isLessThan(1000);
+    }
+
+    @Test
+    void aSearchListsNoForgottenEdges() {
+        assertThat(workAfterForgetting(payroll(), 2 * EMPLOYEES - 20)).isLessThan(1000);
+    }
+
+    private static long workAfterForgetting(Bank bank, long through) {
         long position = bank.pay("A", "B", 1, 1).position();
-        bank.save(new Event.Forgot(new Cutoff(position + 1, 1, 0, 0, 0, 0, 0)));
+        bank.save(new Event.Forgot(new Cutoff(position + 1, through, 0, 0, 0, 0, 0)));
         long before = bank.work();
 
         assertThat(bank.ring(bank.pay("SHOP", "PAYROLL", 1000, NOW))).isEmpty();
-        assertThat(bank.work() - before).isGreaterThan(1000);
+        return bank.work() - before;
     }
 
     /** Scans of a few edges each, which finish some notices after they start, while legs arrive in any order of time. */
@@ -159,7 +179,10 @@ final class DeadEndsTest {
 
     /** A payroll hub and a shop, each with a crowd of its own, and nothing between them. */
     private static Bank payroll() {
-        var bank = new Bank();
+        return payroll(new Bank());
+    }
+
+    private static Bank payroll(Bank bank) {
         for (int i = 0; i < EMPLOYEES; i++) {
             bank.pay("PAYROLL", "EMPLOYEE" + i, 1000, i);
             bank.pay("CUSTOMER" + i, "SHOP", 1000, 1000 + i / 2);
@@ -168,7 +191,10 @@ final class DeadEndsTest {
     }
 
     private static Bank payrollAfterItsScan() {
-        var bank = payroll();
+        return afterItsScan(payroll());
+    }
+
+    private static Bank afterItsScan(Bank bank) {
         for (int notice = 0; notice < 12; notice++) {
             var subject = bank.pay("SHOP", "PAYROLL", 1000, NOW);
             assertThat(bank.ring(subject)).isEmpty();
