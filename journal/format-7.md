@@ -26,6 +26,7 @@ Until `upgrade --finish`, the cluster runs in format 6 beside nodes of 0.4.0, an
 | `Activity.maxAmount`, `QuietLegs.twins`, `QuietLegs.Found.doubtful`, `Screen.mayExceed` | A payment that is stored twice counts once | The mesh, which leaves them out of questions and answers |
 | `Event.Numbered.side` and `isAlone`, `NameHolder.hearsay` | An account's own bank corrects another's issuer | `Claims` |
 | `Evidence.passage` | [True sums in a sentence](bugs/checks/money-passed-on-was-explained-wrongly.md) | `Recorder`, and the mesh's format |
+| `Edges.Band.forgottenThrough`, `MuleEdges.most` | [Shards leave out forgotten edges, and list a flagged hub's](ordinary-acts.md) | The mesh's format |
 | `Oversight.RulesOf.orEarlier`, `CaseQueue.RowOf.bank` | Earlier values of rules, and a bank's own alert in a list | The mesh's format |
 
 ## What left with format 5

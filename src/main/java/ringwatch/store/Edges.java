@@ -81,7 +81,8 @@ public interface Edges {
         }
 
         public Band without(long farEnd) {
-            return new Band(account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, farEnd, forgottenThrough);
+            return new Band(
+                    account, direction, minAmount, maxAmount, minTime, maxTime, pastRef, farEnd, forgottenThrough);
         }
 
         public Band above(long position) {

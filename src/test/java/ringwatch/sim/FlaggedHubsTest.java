@@ -358,6 +358,9 @@ class FlaggedHubsTest {
                         new Event.Account(Name.of("LODGER" + i), Name.of("lodger" + i), null, null),
                         new Event.Identifier(Name.of("lodger" + i), Name.of("phone:hostel"), false)));
         save(new Chunk("hubs", chunks++), lodgers.toList());
+        // As a neighbour it has all the others listed, and being exempt it leads none of them to the hub.
+        save(null, List.of(new Event.Flagged(Name.of("LODGER399"), Flag.EXEMPT_ACCOUNT, false)));
+        load(1, _ -> new Event.History(transfer("LODGER399", "HUB")));
         flag("HUB", true);
     }
 

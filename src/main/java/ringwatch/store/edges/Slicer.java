@@ -169,7 +169,8 @@ final class Slicer implements Source.Parts {
         while (rest.low < rest.high && !entersZone(rests.nearIndex(rest))) {
             int index = rests.nearIndex(rest);
             long amount = rest.edges.amount(index);
-            if ((isInBand(amount) && (minRef == 0 || rest.edges.ref(index) >= minRef)) || SortKey.bucket(amount) != rest.bucket) {
+            if ((isInBand(amount) && (minRef == 0 || rest.edges.ref(index) >= minRef))
+                    || SortKey.bucket(amount) != rest.bucket) {
                 return;
             }
             misses++;

@@ -1,8 +1,7 @@
 package ringwatch.store.edges;
 
-import ringwatch.store.Edges.Band;
-
 import java.util.Arrays;
+import ringwatch.store.Edges.Band;
 
 /** Numbered edges that never change. Those of one list stand together, in the order of their {@link SortKey}. */
 abstract sealed class SortedEdges permits Run, ColdPart, EdgeBlock, SortedPile {

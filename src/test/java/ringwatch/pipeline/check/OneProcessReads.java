@@ -55,6 +55,7 @@ public final class OneProcessReads implements Reads {
     private long quickQuestions;
     private long rounds;
     private long bytes;
+    private long restedNanos;
 
     public OneProcessReads(List<Node> nodes, SplittableRandom random) {
         this.nodes = nodes;
@@ -80,6 +81,17 @@ public final class OneProcessReads implements Reads {
     @Override
     public void slowly(Consumer<Reads> rest) {
         waiting.add(() -> rest.accept(this));
+    }
+
+    /** A pause takes a round, however long it is. */
+    @Override
+    public void after(long delayNanos, Consumer<Reads> rest) {
+        restedNanos += delayNanos;
+        slowly(rest);
+    }
+
+    public long restedNanos() {
+        return restedNanos;
     }
 
     /** Answers all that has been asked so far. Returns whether anything had been. */

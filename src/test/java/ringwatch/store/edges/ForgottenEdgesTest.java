@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import ringwatch.base.model.Keys;
 import ringwatch.store.Direction;
 import ringwatch.store.Edges.Band;
-import ringwatch.base.model.Keys;
 import ringwatch.store.MemoryDisk;
 import ringwatch.store.Ref;
 
@@ -51,7 +51,8 @@ class ForgottenEdgesTest {
     private void fill(Direction direction, double lateShare) {
         for (long position = 1; position <= EDGES; position++) {
             long time = (random.nextDouble() < lateShare ? random.nextLong(position) : position) / 3;
-            var edge = new EdgeModel.Edge(HUB, direction, position, random.nextLong(1_000, 1_500), time, Ref.of(position, 0));
+            var edge = new EdgeModel.Edge(
+                    HUB, direction, position, random.nextLong(1_000, 1_500), time, Ref.of(position, 0));
             edge.addTo(store);
             model.edges().add(edge);
         }

@@ -149,7 +149,11 @@ final class StrongChainSearch {
     private void listAny(Trail trail, List<Trail> longer, Runnable then) {
         var probe = Probe.of(trail, MOST_READ_AT_ONCE * WIDENING);
         var band = trail.band(trail.account).without(trail.cameFrom(Ends.of(keys, subject)));
-        var listing = new Listing(subject.position(), false, Lane.QUICK, List.of(new Wanted(band.above(subject.forgottenThrough()), probe.limit())));
+        var listing = new Listing(
+                subject.position(),
+                false,
+                Lane.QUICK,
+                List.of(new Wanted(band.above(subject.forgottenThrough()), probe.limit())));
         agenda.ask(keys.shard(trail.account), listing, listed -> {
             var slice = listed.slices(1)[0];
             probe.extend(slice.above(subject.forgottenThrough()), scope, longer);

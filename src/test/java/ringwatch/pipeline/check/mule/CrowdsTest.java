@@ -173,8 +173,7 @@ class CrowdsTest extends MuleStory {
         flag("HUB", Flag.MULE);
         graph.settle();
 
-        // One for its edges, and one for its row, since the links of a hub's neighbours are not kept.
-        assertThat(questionsToJudge(pay("A", "Q"), false)).isEqualTo(2);
+        assertThat(questionsToJudge(pay("A", "Q"), false)).isEqualTo(1);
         assertThat(judge(pay("A", "P"))).isPresent();
     }
 

@@ -55,6 +55,7 @@ public final class Filter {
     private long lastRemoval;
     private int mules;
     private boolean wasComplete;
+    private volatile boolean hasCaughtUp;
 
     /** A neighbour that was marked before it was known to be exempt misleads searches, as a stale entry does. */
     private boolean knowsExemptions;
@@ -112,6 +113,21 @@ public final class Filter {
 
     boolean isComplete() {
         return graph.hasRead(Level.LINKED, graph.floor);
+    }
+
+    /** Whether it can take another's place: unless checks wait for it, it has also read what came while it was built. */
+    boolean hasCaughtUp() {
+        return hasCaughtUp || (graph.isAwaited && isComplete());
+    }
+
+    /** Whether a change that is about to be saved would still make checks wait, or dearer. */
+    boolean isPreparing() {
+        return graph.isPreparing() || legs.isReadingAround(expected::has);
+    }
+
+    /** Whether it makes checks dearer, and is not merely stale. */
+    boolean isDear() {
+        return legs.haveOutgrownSketches() || legs.haveNeedlessHubs() || graph.overflow.lacksLinks;
     }
 
     boolean watches(long account) {
@@ -196,6 +212,7 @@ public final class Filter {
                     Event.Upkeep _ -> {
                 var _ = expectedLinks.remove(LinkGraph.Link.towardsNeighbours(saved.event()));
                 lastRemoval = graph.follow(saved) ? position : lastRemoval;
+                legs.followLinks(saved);
                 if (!wide.isEmpty()) {
                     wide.values().forEach(holders -> holders.follow(saved));
                 }
@@ -225,6 +242,7 @@ public final class Filter {
             lastRemoval = graph.isFull() ? context.notices().through : lastRemoval;
         }
         graph.advance();
+        legs.advance(expected::has);
         if (!wide.isEmpty()) {
             wide.values().forEach(LinkGraph::advance);
         }
@@ -232,6 +250,7 @@ public final class Filter {
             soundBytes = isComplete() ? graph.log.end() : 0;
         }
         wasComplete = isComplete();
+        hasCaughtUp |= wasComplete && !graph.hasLongReads() && !legs.isReadingAround(_ -> true);
     }
 
     /**
@@ -239,9 +258,8 @@ public final class Filter {
      * for a change which is still to be saved: the new filter would lack it.
      */
     long betterFloor() {
-        boolean isDear = legs.haveOutgrownSketches() || legs.haveNeedlessHubs() || graph.overflow.lacksLinks;
         var cutoff = context.notices().cutoff;
-        if (wasComplete && isDear && context.notices().through > graph.floor) {
+        if (wasComplete && isDear() && context.notices().through > graph.floor) {
             return context.notices().through;
         } else if (wasComplete
                 && cutoff.since() > graph.floor
@@ -259,6 +277,7 @@ public final class Filter {
 
     void close() {
         graph.isClosed = true;
+        legs.close();
         wide.values().forEach(holders -> holders.isClosed = true);
     }
 
@@ -271,7 +290,7 @@ public final class Filter {
     }
 
     long bytes() {
-        long bytes = graph.log.bytes() + graph.overflow.bytes() + legs.sketchBytes();
+        long bytes = graph.log.bytes() + graph.overflow.bytes() + legs.hubBytes();
         for (var holders : wide.values()) {
             bytes += holders.log.bytes();
         }

@@ -306,7 +306,7 @@ public final class Filters {
     }
 
     public synchronized boolean isPreparing() {
-        return generations.following().anyMatch(filter -> filter.graph.isPreparing());
+        return generations.following().anyMatch(Filter::isPreparing);
     }
 
     /** A node that starts was not prepared for the flags that it replays, and reads for those first. */

@@ -114,12 +114,12 @@ final class Generations {
 
     /** It then lacks events, so it must never outlast the newer. */
     private boolean isOlderReplaced() {
-        return filters.length == MAX_FILTERS && filters[1].isComplete();
+        return filters.length == MAX_FILTERS && filters[1].hasCaughtUp();
     }
 
     /** For one with a higher floor than the other. */
     private static boolean isBetter(Filter filter, Filter other, long position) {
-        return filter.isComplete()
+        return filter.hasCaughtUp()
                 || (filter.graph.covers(Level.NEIGHBOUR, position)
                         && !other.graph.hasRead(Level.NEIGHBOUR, other.graph.floor));
     }
@@ -168,6 +168,11 @@ final class Generations {
     private Filter build(long floor, boolean isAwaited) {
         var filter = new Filter(context, Filter.State.from(floor), FilterImage.empty(limits.chunkBits()));
         filter.graph.isAwaited = isAwaited;
+        // The one that it is to replace serves as well meanwhile, unless that is dear or the heap is short.
+        filter.graph.isLeisurely = () -> !filter.graph.isAwaited
+                && !filter.isComplete()
+                && !filters[0].isDear()
+                && bytes() < limits.sharedBytes();
         table().forEachMuleSince(floor, filter::addMule);
         filter.advance();
         return filter;

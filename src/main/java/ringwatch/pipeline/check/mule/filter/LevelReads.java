@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.reads.Question;
 import ringwatch.cluster.reads.Reads;
 
@@ -34,6 +35,9 @@ final class LevelReads {
     /** During an import, reads that can wait gather for so many notices. Each pass costs a packet to most nodes. */
     private static final int NOTICES_PER_BULK_PASS = 64;
 
+    /** All nodes renew their filters at the same moment, each with millions of reads, and their checks need those cores and disks. */
+    static final long REST_NANOS_FOR_A_READ = Nanos.millis(1);
+
     /** The next level is complete through this position. */
     volatile long covered = -1;
 
@@ -45,7 +49,7 @@ final class LevelReads {
     private final Notices notices;
     private final Thresholds limits;
     private final IntConsumer plan;
-    private final Runnable onWaveEnded;
+    private final LinkGraph graph;
     private final Queue<Read<?>> ready = new ArrayDeque<>();
     private IntArrayList queued = new IntArrayList(0);
     private IntArrayList pass = new IntArrayList(0);
@@ -62,13 +66,13 @@ final class LevelReads {
     private long passNotice;
 
     /** {@code plan} gives {@link #add} the reads for an entry. */
-    LevelReads(Notices notices, Thresholds limits, int doneBelow, IntConsumer plan, Runnable onWaveEnded) {
-        this.notices = notices;
-        this.limits = limits;
+    LevelReads(LinkGraph.Context context, LinkGraph graph, int doneBelow, IntConsumer plan) {
+        this.notices = context.notices();
+        this.limits = context.limits();
         this.doneBelow = doneBelow;
         this.passEnd = doneBelow;
         this.plan = plan;
-        this.onWaveEnded = onWaveEnded;
+        this.graph = graph;
     }
 
     void queue(int entry) {
@@ -166,7 +170,9 @@ final class LevelReads {
             wave.add(sender(ready.remove(), isLong ? longLane : Question.Lane.QUICK));
         }
         unanswered = wave.size();
-        notices.send(isLong, via -> wave.forEach(send -> send.accept(via)));
+        Consumer<Reads> sendAll = via -> wave.forEach(send -> send.accept(via));
+        boolean rests = isLong && graph.isLeisurely.getAsBoolean();
+        notices.send(isLong, rests ? via -> via.after(REST_NANOS_FOR_A_READ * wave.size(), sendAll) : sendAll);
         return true;
     }
 
@@ -176,7 +182,7 @@ final class LevelReads {
             if (!isHandedOver) {
                 read.then.accept(answer);
                 if (--unanswered == 0) {
-                    onWaveEnded.run();
+                    graph.advance();
                 }
             }
         });

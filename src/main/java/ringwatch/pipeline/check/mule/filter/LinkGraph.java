@@ -54,6 +54,11 @@ public final class LinkGraph {
         long roomForAFilter() {
             return (limits.sharedBytes() - table.log().bytes()) / 2;
         }
+
+        /** For a graph that is full at another size. */
+        Context withRoom(int bytes) {
+            return new Context(keys, limits.withMaxBytes(bytes), notices, table, prefetch, mayMarkLegs);
+        }
     }
 
     /** A name at a level, and a relative that an event gives it. */
@@ -94,6 +99,9 @@ public final class LinkGraph {
 
     /** Cleared while another graph serves the checks. */
     volatile boolean isAwaited = true;
+
+    /** While this holds, long reads rest between their waves. */
+    BooleanSupplier isLeisurely = () -> false;
 
     volatile boolean isClosed;
     volatile long lastUsedNotice;
@@ -157,12 +165,16 @@ public final class LinkGraph {
 
     /** Whether waiting for the last level would take more than a few rounds. */
     public boolean isLagging() {
+        return hasLongReads() || isLeftOut(last);
+    }
+
+    boolean hasLongReads() {
         for (var stage : stages) {
             if (stage.isLong) {
                 return true;
             }
         }
-        return overflow.reads.isLong || isLeftOut(last);
+        return overflow.reads.isLong;
     }
 
     /** Whether checks have to wait for long reads. */
@@ -301,7 +313,7 @@ public final class LinkGraph {
     }
 
     private LevelReads newStage(Stages via, int doneBelow) {
-        return new LevelReads(context.notices, context.limits, doneBelow, entry -> plan(via, entry), this::advance);
+        return new LevelReads(context, this, doneBelow, entry -> plan(via, entry));
     }
 
     private void read(Stages via, Level level, Name name, long since) {

@@ -3,6 +3,7 @@ package ringwatch.pipeline.check.mule.filter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.reads.Question;
 import ringwatch.store.reference.EventPage;
@@ -43,8 +44,10 @@ public final class LoadQuestions {
     /** An identifier that was exempt all through the span has none. */
     public record Relatives(Names page, FlagState exempt) {}
 
+    /** It lists an ordinary mule's edges, and a hub's if they are no more than {@code most}. */
     @WireId(504)
-    record MuleEdges(long mule, long position, Lane lane) implements Question<Refs> {}
+    record MuleEdges(
+            long mule, long position, Lane lane, @Since(7) int most) implements Question<Refs> {}
 
     /** If there are too many to list, it gives the size of their sketch instead. */
     record Refs(long[] refs, int sketchWords) {}

@@ -110,7 +110,7 @@ public final class LoadServer {
 
     private LoadQuestions.Refs edgesOf(LoadQuestions.MuleEdges q) {
         long degree = edges.degree(q.mule(), Direction.IN) + edges.degree(q.mule(), Direction.OUT);
-        if (degree > limits.muleEdges()) {
+        if (degree > Math.max(limits.muleEdges(), q.most())) {
             return new LoadQuestions.Refs(new long[0], Sketch.wordsFor(degree));
         }
         var refs = new LongArrayList();

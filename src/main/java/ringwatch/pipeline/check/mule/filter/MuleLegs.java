@@ -12,11 +12,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Name;
+import ringwatch.base.model.Saved;
 import ringwatch.store.Ref;
 
 /**
  * The transfers of a filter's mules. An ordinary mule's are kept whole, so they are evidence as they stand. Of a hub's, only
  * the keys at the far ends are kept: a sketch for the earlier ones, and an entry for each that comes later.
+ *
+ * <p>Hubs of a middling size also have their {@link HubSurroundings} read. Their later transfers are then kept like an ordinary mule's.
  *
  * <p>A full filter keeps no more transfers, and only marks their far ends in its {@link Overflow}. Where it may not do so, the less room
  * it has left, the fewer transfers make a hub.
@@ -32,6 +35,7 @@ public final class MuleLegs {
         private final long sketchedThrough;
 
         private final Map<Long, FarEnds> farEnds = new ConcurrentHashMap<>();
+        private volatile @Nullable HubSurroundings surroundings;
 
         private Hub(Name name, long key) {
             this(name, key, null, -1);
@@ -46,6 +50,26 @@ public final class MuleLegs {
 
         private long bytes() {
             return sketch == null ? 0 : (long) Long.BYTES * sketch.words();
+        }
+
+        /** For a key that it may touch: false if only exempt accounts stand behind that. */
+        boolean mayLeadOn(long farKey, long position) {
+            var known = surroundings;
+            return known == null || known.mayBeNeighbour(farKey, position);
+        }
+
+        /** As {@link HubSurroundings#isLinked}. The filter's own graph lacks those neighbours. */
+        AccountTable.Known isLinkedTo(Name account, long position) {
+            var known = surroundings;
+            return known == null ? AccountTable.Known.UNKNOWN : known.isLinked(account, position);
+        }
+
+        private void closeSurroundings() {
+            var known = surroundings;
+            if (known != null) {
+                known.close();
+                surroundings = null;
+            }
         }
 
         /** What searches have read of the names behind a key. */
@@ -97,10 +121,14 @@ public final class MuleLegs {
     private final long forgottenThrough;
     private final Long2IntOpenHashMap followedLegs = new Long2IntOpenHashMap();
     private final Map<Name, Hub> hubsByName = new LinkedHashMap<>();
+    /** Those whose surroundings are read. */
+    private final Map<Hub, HubSurroundings> surrounded = new LinkedHashMap<>();
+
     private volatile List<Hub> hubs = List.of();
     private volatile Flagged flagged = new Flagged(List.of(), 0, List.of());
     private long hubEdgeBytes;
     private long sketchBytes;
+    private long surroundingsBytes;
     private boolean hasQuietHubs;
 
     /** The positions of the first and the last transfer that it has taken. */
@@ -182,9 +210,10 @@ public final class MuleLegs {
         return entry != EntryLog.NONE;
     }
 
-    /** Whether it is a mule, and no hub. */
+    /** Whether it is a mule whose new transfers are followed by name. */
     boolean keepsLegsOf(Name mule, long position) {
-        return context.table().isMule(mule, position) && find(mule) == null;
+        var hub = find(mule);
+        return context.table().isMule(mule, position) && (hub == null || hub.surroundings != null);
     }
 
     /** A mule's transfers are followed only while it is flagged or expected, and read again after any gap. */
@@ -202,6 +231,11 @@ public final class MuleLegs {
             int legs = followedLegs.addTo(key, 1);
             if (legs >= mostLegs(0)) {
                 makeHub(mule, key, legs < context.limits().muleEdges());
+            }
+        } else if (hub.surroundings != null) {
+            add(graph.needed, mule, other, leg);
+            if (followedLegs.addTo(key, 1) >= context.limits().namedEdges()) {
+                hub.closeSurroundings();
             }
         } else if (!hasFollowed(hub, keys.key(other))) {
             // The sketch is no excuse: it may say yes by chance, and be replaced by one that was read before this leg.
@@ -231,29 +265,65 @@ public final class MuleLegs {
         var mule = log.name(entry, 0);
         long key = log.key(entry);
         var stage = via.at(Level.MULE);
-        stage.add(keys.shard(key), lane -> new LoadQuestions.MuleEdges(key, context.notices().through, lane), found -> {
-            long[] refs = Arrays.stream(found.refs())
-                    .filter(ref -> Ref.position(ref) > forgottenThrough)
-                    .toArray();
-            int legs = refs.length;
-            int words = legs > mostLegs(stage.backlog() + legs) ? Sketch.wordsFor(legs) : found.sketchWords();
-            if (words > 0) {
-                makeHub(mule, key, found.sketchWords() == 0);
-                long since = Math.min(log.number(entry), context.notices().through);
-                fetch(stage, new Hub(mule, key, new Sketch(words), since));
-                return;
-            }
-            for (long ref : refs) {
-                stage.add(
-                        Ref.idShard(ref),
-                        lane -> new LoadQuestions.MuleLeg(Ref.position(ref), lane),
-                        kept -> add(via, mule, kept.leg()));
-            }
-        });
+        stage.add(
+                keys.shard(key),
+                lane -> new LoadQuestions.MuleEdges(key, context.notices().through, lane, 0),
+                found -> {
+                    long[] refs = Arrays.stream(found.refs())
+                            .filter(ref -> Ref.position(ref) > forgottenThrough)
+                            .toArray();
+                    int legs = refs.length;
+                    int words = legs > mostLegs(stage.backlog() + legs) ? Sketch.wordsFor(legs) : found.sketchWords();
+                    if (words > 0) {
+                        makeHub(mule, key, found.sketchWords() == 0);
+                        long since = Math.min(log.number(entry), context.notices().through);
+                        fetch(stage, new Hub(mule, key, new Sketch(words), since));
+                        return;
+                    }
+                    for (long ref : refs) {
+                        stage.add(
+                                Ref.idShard(ref),
+                                lane -> new LoadQuestions.MuleLeg(Ref.position(ref), lane),
+                                kept -> add(via, mule, kept.leg()));
+                    }
+                });
     }
 
-    long sketchBytes() {
-        return sketchBytes;
+    /** Of all that it knows of hubs beside the entries. */
+    long hubBytes() {
+        return sketchBytes + surroundingsBytes;
+    }
+
+    /** For an event that may change links. */
+    void followLinks(Saved saved) {
+        surrounded.values().forEach(around -> around.follow(saved));
+    }
+
+    /** The surroundings of a hub go once it is neither a mule nor expected to become one. */
+    void advance(Predicate<Name> isExpected) {
+        if (surrounded.isEmpty()) {
+            return;
+        }
+        surrounded.forEach((hub, around) -> {
+            boolean isWanted =
+                    isExpected.test(hub.name) || context.table().isMule(hub.name, hub.key, context.notices().through);
+            if (!isWanted || around.isClosed()) {
+                hub.closeSurroundings();
+            }
+            around.advance();
+        });
+        surrounded.values().removeIf(HubSurroundings::isClosed);
+        surroundingsBytes =
+                surrounded.values().stream().mapToLong(HubSurroundings::bytes).sum();
+    }
+
+    boolean isReadingAround(Predicate<Name> some) {
+        return surrounded.entrySet().stream()
+                .anyMatch(one -> one.getValue().isReading() && some.test(one.getKey().name));
+    }
+
+    void close() {
+        surrounded.keySet().forEach(Hub::closeSurroundings);
     }
 
     /**
@@ -358,5 +428,23 @@ public final class MuleLegs {
         sketchBytes += hub.bytes() - (known == null ? 0 : known.bytes());
         hubsByName.put(hub.name, hub);
         hubs = List.copyOf(hubsByName.values());
+        if (known != null) {
+            known.closeSurroundings();
+        }
+        if (hub.sketch != null && hasRoomAround(hub.sketch)) {
+            var around = new HubSurroundings(context, hub.name, hub.sketch.words(), graph.isLeisurely);
+            hub.surroundings = around;
+            surrounded.put(hub, around);
+            followedLegs.remove(hub.key);
+        }
+    }
+
+    private boolean hasRoomAround(Sketch sketch) {
+        long taken = surrounded.values().stream()
+                .mapToLong(around -> around.isClosed() ? 0 : around.sketchWords)
+                .sum();
+        return !graph.isClosed
+                && context.mayMarkLegs().getAsBoolean()
+                && taken + sketch.words() <= Sketch.wordsFor(context.limits().namedEdges());
     }
 }

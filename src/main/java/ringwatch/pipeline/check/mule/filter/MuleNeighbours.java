@@ -19,7 +19,7 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
     public boolean everHas(long key) {
         return filter.graph.log.newest(Level.NEIGHBOUR.ordinal(), key) != EntryLog.NONE
                 || isMarked(key)
-                || mayTouchHub(key);
+                || !hubsThatMayTouch(key).isEmpty();
     }
 
     /** It leaves out exempt accounts and the neighbours of former mules, which are known by name. */
@@ -35,7 +35,18 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
                 return true;
             }
         }
-        return isMarked(key) || mayTouchHub(key);
+        return isMarked(key) || hubsThatMayTouch(key).stream().anyMatch(hub -> hub.mayLeadOn(key, position));
+    }
+
+    /** Whether only listing an account's links can tell if they lead to a neighbour of a hub. */
+    public boolean mayBeLinkedToHub(Name account, long position) {
+        return !hubs.isEmpty()
+                && hubs.stream().anyMatch(hub -> hub.isLinkedTo(account, position) != AccountTable.Known.NO);
+    }
+
+    public boolean isLikelyLinkedToHub(Name account, long position) {
+        return !hubs.isEmpty()
+                && hubs.stream().anyMatch(hub -> hub.isLinkedTo(account, position) == AccountTable.Known.YES);
     }
 
     /** Whether every neighbour with a key passes a test, but for those of hubs, which have no name here. */
@@ -81,10 +92,6 @@ public record MuleNeighbours(AccountTable table, Filter filter, List<MuleLegs.Hu
 
     private boolean isMarked(long key) {
         return filter.graph.overflow.mayHave(Level.NEIGHBOUR, key);
-    }
-
-    private boolean mayTouchHub(long key) {
-        return !hubsThatMayTouch(key).isEmpty();
     }
 
     private boolean leadsToMule(Level level, @Nullable Name name, long position) {

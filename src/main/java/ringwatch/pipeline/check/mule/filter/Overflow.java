@@ -69,7 +69,7 @@ final class Overflow {
         mostNames = Math.clamp(limits.maxBytes() / BYTES_FOR_A_NAME, limits.waveReads(), MOST_NAMES);
         neighbours = new Marks(limits, BYTES_FOR_A_NEIGHBOUR, () -> roomBeside(Level.LINKED), image.neighbours);
         links = new Marks(limits, BYTES_FOR_A_LINK, () -> roomBeside(Level.NEIGHBOUR), image.links);
-        reads = new LevelReads(context.notices(), limits, 0, _ -> beginPass(), graph::advance);
+        reads = new LevelReads(context, graph, 0, _ -> beginPass());
         newNeighbours = new RecentKeys(mostNames);
         lacksLinks = image.lacksLinks;
         image.unread.forEach(this::queue);

@@ -39,6 +39,27 @@ public record Thresholds(
     /** Outside the quick lane, a page or a slice is this many times larger. */
     public static final int LONG_STEP = 8;
 
+    /** All flagged hubs whose {@linkplain HubSurroundings surroundings} are read have so many edges at most. Each takes about 150 bytes. */
+    int namedEdges() {
+        return (int) Math.min(25L * muleEdges, sharedBytes / 2_048);
+    }
+
+    Thresholds withMaxBytes(int bytes) {
+        return new Thresholds(
+                scanEdges,
+                keptEdges,
+                muleEdges,
+                pageNames,
+                sliceEdges,
+                waveReads,
+                lateness,
+                slackBytes,
+                bytes,
+                idleNotices,
+                chunkBits,
+                sharedBytes);
+    }
+
     private static Thresholds keeping(long edges) {
         long heap = HeapBudget.HEAP_BYTES;
         return new Thresholds(

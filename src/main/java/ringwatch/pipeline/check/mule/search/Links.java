@@ -40,15 +40,9 @@ final class Links {
         this.lists = lists;
     }
 
-    private static boolean areKnown(MuleNeighbours neighbours, Level level, long position) {
-        return !level.isOptional()
-                || (areRead(neighbours, level, position)
-                        && !neighbours.filter().graph.isFull());
-    }
-
-    /** Whether the filter has an entry or a mark for all of a level. The links of a hub's neighbours are never read, as they are millions. */
-    static boolean areRead(MuleNeighbours neighbours, Level level, long position) {
-        return neighbours.hubs().isEmpty() && neighbours.filter().graph.covers(level, position);
+    /** Whether the filter has an entry for all of a level. It has none for the links of a hub's neighbours. */
+    private boolean areKnown(Level level) {
+        return !level.isOptional() || (neighbours.hubs().isEmpty() && graph.covers(level, position) && !graph.isFull());
     }
 
     /** Goes on from a name at a level. {@code outer} is the name that led to it. */
@@ -64,7 +58,7 @@ final class Links {
     }
 
     private void leave(Path path, Level level, Name name, @Nullable Name outer) {
-        if (!lists || areKnown(neighbours, level, position)) {
+        if (!lists || areKnown(level)) {
             followEntries(path, level, name, outer, graph.newest(level, name));
         } else if (level.kind() == Level.Kind.IDENTIFIER && neighbours.filter().isWide(name)) {
             agenda.add(() -> awaitHolders(path, name));

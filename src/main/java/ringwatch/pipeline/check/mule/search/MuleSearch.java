@@ -165,6 +165,10 @@ public final class MuleSearch extends PathSearch {
         }
         followKnownLinks(path, Level.LINKED);
         agenda.add(() -> probe(path, null));
+        if (neighbours().isLikelyLinkedToHub(path.end(), position)) {
+            // Both searches list the links, and one after the other would take too many rounds.
+            agenda.add(() -> grading.beginStrongSearch(position, agenda.reads()));
+        }
     }
 
     /** A transfer with a mule itself is the best evidence, and needs no question. */

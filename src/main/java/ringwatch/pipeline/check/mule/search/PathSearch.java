@@ -113,7 +113,7 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
     void setOut(Path path) {
         boolean areLinksKnown = areLinksKnown(path);
         addFirstSteps(path);
-        if (!areLinksKnown && isWaitInVain()) {
+        if (!areLinksKnown && isWaitInVain(path)) {
             agenda.widen();
             agenda.add(() -> followAllLinks(path));
         } else if (!areLinksKnown) {
@@ -125,7 +125,7 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
     private void followAllLinks(Path path) {
         if (areLinksKnown(path)) {
             followKnownLinks(path, Level.LINKED);
-        } else if (isWaitInVain()) {
+        } else if (isWaitInVain(path)) {
             hasListed = true;
             links(true).follow(path, Level.LINKED, path.end(), null);
         } else {
@@ -136,14 +136,16 @@ abstract sealed class PathSearch permits MuleSearch, StrongPathSearch {
     /** Whether the filter's entries have every link from the payee to a neighbour. A full one can only tell that there is none. */
     private boolean areLinksKnown(Path path) {
         var graph = neighbours().filter().graph;
-        return Links.areRead(neighbours(), Level.LINKED, position)
+        return graph.covers(Level.LINKED, position)
+                && !neighbours().mayBeLinkedToHub(path.end(), position)
                 && !(graph.isFull() && graph.mayHave(Level.LINKED, path.end()));
     }
 
-    private boolean isWaitInVain() {
-        return !neighbours().hubs().isEmpty()
-                || Links.areRead(neighbours(), Level.LINKED, position)
-                || neighbours().filter().graph.isLagging();
+    private boolean isWaitInVain(Path path) {
+        var graph = neighbours().filter().graph;
+        return neighbours().mayBeLinkedToHub(path.end(), position)
+                || graph.covers(Level.LINKED, position)
+                || graph.isLagging();
     }
 
     /** False only if the account has no transfer with a mule. */

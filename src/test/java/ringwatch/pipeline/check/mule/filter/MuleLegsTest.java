@@ -20,7 +20,7 @@ import ringwatch.pipeline.check.mule.MuleCheck;
 class MuleLegsTest {
     /** With so much slack the filter is never built anew, which would read the hub once more. */
     private static final Thresholds LIMITS =
-            new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 1 << 30, 1 << 30, 2, 10, 1 << 30);
+            new Thresholds(100, 10_000, 100, 100, 64, 64, 0, 1 << 30, 1 << 30, 2, 10, 1 << 30);
 
     private static final Name HUB = Name.of("HUB");
     private static final int PAYERS = 5_000;
