@@ -17,6 +17,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -25,7 +27,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * Reads some partitions of one bank's topic, and reports every offset that it passes over. Kafka's consumer and the group's offsets
- * know a topic only by its name. So each offset is stored with the topic's id, and that id is checked after each read.
+ * know a topic only by its name. So each offset is stored with the topic's id, and that id is checked whenever it can have changed.
  */
 final class TransferTopic implements AutoCloseable {
     private static final int MAX_RECORDS_OF_A_PARTITION = 1000;
@@ -35,6 +37,9 @@ final class TransferTopic implements AutoCloseable {
     /** Time for one fetch, which brings what has come since the last was answered. */
     private static final Duration GATHERING = Duration.ofMillis(2);
 
+    /** Reads that follow each other sooner are one run. */
+    private static final Duration BREAK = Duration.ofMillis(100);
+
     /** A broker that has fallen silent is then given up for another. */
     private static final int DESCRIBING_MILLIS = 5000;
 
@@ -43,16 +48,26 @@ final class TransferTopic implements AutoCloseable {
 
     private record Damage(TopicPartition partition, long offset, int reads) {}
 
+    /** Only through a deserializer does a consumer tell that it has new metadata. It does so within a poll. */
+    private final class Keys extends ByteArrayDeserializer implements ClusterResourceListener {
+        @Override
+        public void onUpdate(ClusterResource cluster) {
+            renewedNanos = System.nanoTime();
+        }
+    }
+
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final Admin admin;
     private final String replies;
     private final Log log;
     private String name = "";
     private String id = "";
+    private long readNanos = System.nanoTime();
+    private long renewedNanos = readNanos;
     private Damage damage = new Damage(new TopicPartition("", 0), 0, 0);
 
     TransferTopic(Map<String, Object> settings, Admin admin, String replies, Log log) {
-        this.consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        this.consumer = new KafkaConsumer<>(settings, new Keys(), new ByteArrayDeserializer());
         this.admin = admin;
         this.replies = replies;
         this.log = log;
@@ -91,9 +106,12 @@ final class TransferTopic implements AutoCloseable {
             }
         }
         consumer.resume(consumer.paused());
-        if (mayWait || !read.isEmpty()) {
+        // A fetch names the id that is in the consumer's metadata, so a run of reads with no renewal is all of one topic.
+        long now = System.nanoTime();
+        if (now - readNanos >= BREAK.toNanos() || now - renewedNanos < BREAK.toNanos()) {
             requireTheSameTopics();
         }
+        readNanos = System.nanoTime();
         return read.entrySet().stream()
                 .map(each -> new TransferBatch(each.getKey(), each.getValue()))
                 .toList();

@@ -1,6 +1,7 @@
 package ringwatch.tools.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.vertx.core.Vertx;
 import java.net.URI;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -31,12 +33,13 @@ import ringwatch.client.RingwatchClient;
 /**
  * Times harmless transfers of 40 banks from topic to topic, and then the same load over HTTP, each from when it was due. It starts a
  * broker and a bridge. Arguments: an empty folder, the rate, the seconds, and a running cluster's folder. With no cluster, a stand-in
- * approves everything at once, which shows what the bridge and Kafka carry and cost by themselves.
+ * approves everything after 20 ms, which shows what the bridge and Kafka add and cost by themselves.
  */
 final class BridgeBenchmark {
     private static final List<String> BANKS =
             IntStream.range(0, 40).mapToObj(i -> "bank" + i).toList();
     private static final int WARM_UP_SECONDS = 25;
+    private static final int STAND_IN_MILLIS = 20;
     private static final String ROW =
             "{\"id\":\"T\",\"position\":1,\"decision\":\"approve\",\"reasons\":[],\"weak_reasons\":[],"
                     + "\"watched_reasons\":[],\"decided_at\":\"2027-01-05T10:00:00.004211Z\",\"rules_version\":0,\"status\":200}\n";
@@ -75,9 +78,12 @@ final class BridgeBenchmark {
             var bridge = new ProcessBuilder(command).inheritIO().start();
             try {
                 Thread.sleep(Duration.ofSeconds(10));
+                var warm = CompletableFuture.supplyAsync(
+                        () -> cpuSeconds(bridge), CompletableFuture.delayedExecutor(WARM_UP_SECONDS, SECONDS));
                 new BridgeBenchmark(rate, seconds).throughKafka(kafka.address);
-                System.out.println("bridge_cpu_s="
-                        + bridge.info().totalCpuDuration().orElseThrow().toSeconds());
+                System.out.printf(
+                        "bridge_cpu_s=%.0f bridge_cores=%.2f%n",
+                        cpuSeconds(bridge), (cpuSeconds(bridge) - warm.join()) / seconds);
             } finally {
                 bridge.destroyForcibly();
             }
@@ -86,6 +92,10 @@ final class BridgeBenchmark {
             new BridgeBenchmark(rate, seconds).overHttp(settings);
         }
         System.exit(0);
+    }
+
+    private static double cpuSeconds(Process process) {
+        return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
     }
 
     private void throughKafka(String broker) throws InterruptedException {
@@ -168,9 +178,10 @@ final class BridgeBenchmark {
     }
 
     private static ClientSettings standIn() {
-        var server = Vertx.vertx()
-                .createHttpServer()
+        var vertx = Vertx.vertx();
+        var server = vertx.createHttpServer()
                 .requestHandler(request -> request.body()
+                        .compose(body -> vertx.timer(STAND_IN_MILLIS).map(body))
                         .onSuccess(body -> request.response()
                                 .setStatusCode("/v1/me".equals(request.path()) ? 403 : 200)
                                 .end(ROW.repeat((int) body.toString().lines().count()))))
