@@ -20,7 +20,6 @@ import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.Failure;
 
 /**
@@ -39,7 +38,7 @@ final class BankLane {
             Map<String, Object> settings,
             String prefix,
             Admin admin,
-            RingwatchClient client,
+            Nodes nodes,
             Log log,
             CompletableFuture<RuntimeException> failure) {
         String transfers() {
@@ -129,7 +128,7 @@ final class BankLane {
             topic.open(partitions);
             for (List<TransferBatch> answered = List.of(); !isStopped; ) {
                 var batches = topic.read(answered.isEmpty());
-                batches.forEach(batch -> batch.send(shared.client, bank));
+                batches.forEach(batch -> batch.send(shared.nodes.client(), bank));
                 write(producer, topic, answered);
                 batches.forEach(batch -> awaitAnswers(batch, topic));
                 answered = batches;
@@ -151,7 +150,7 @@ final class BankLane {
         for (var open = batch.await(); open.isPresent() && !isStopped; open = batch.await()) {
             pause(open.get());
             topic.requireTheSameTopics();
-            batch.send(shared.client, bank);
+            batch.send(shared.nodes.renewed(), bank);
         }
     }
 

@@ -62,10 +62,10 @@ public final class BridgeCommand extends Printing {
         settings.put("group.id", kafka.prefix + ".bridge");
         var log = new Log(err());
         var token = tokenFile.isPresent() ? tokenFile.get() : tokenOfFolder(cluster, log);
-        try (var client = new RingwatchClient(cluster.settings(token).withRetryFor(RETRY_FOR))) {
-            requireSwitch(client);
+        try (var nodes = cluster.nodes(token, RETRY_FOR, log)) {
+            requireSwitch(nodes.client());
             while (true) {
-                try (var bridge = new KafkaBridge(settings, kafka.prefix, client, log)) {
+                try (var bridge = new KafkaBridge(settings, kafka.prefix, nodes, log)) {
                     bridge.run();
                 } catch (KafkaException | IllegalStateException e) {
                     var explained = KafkaTarget.explain(e);

@@ -3,6 +3,7 @@ package ringwatch.tools.export;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ final class ClusterOptions {
     @Nullable
     ClusterFolder folder() {
         return dir == null ? null : new ClusterFolder(dir);
+    }
+
+    Nodes nodes(@Nullable Path tokenFile, Duration retryFor, Log log) throws IOException {
+        var folder = folder();
+        return new Nodes(settings(tokenFile).withRetryFor(retryFor), folder == null ? () -> nodes : folder::urls, log);
     }
 
     /** With no file, it has the admin token of the folder. */

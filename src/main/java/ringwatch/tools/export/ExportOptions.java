@@ -56,11 +56,9 @@ final class ExportOptions {
     }
 
     void exportTo(Target target) throws IOException, InterruptedException {
-        var folder = cluster.folder();
-        var settings = cluster.settings(tokenFile).withRetryFor(RETRY_FOR);
         var log = new Log(spec.commandLine().getErr());
-        try (var nodes = new Nodes(settings, folder == null ? settings::nodes : folder::urls, log)) {
-            new Exporter(nodes::source, target, strongOnly, log).run(once);
+        try (var nodes = cluster.nodes(tokenFile, RETRY_FOR, log)) {
+            new Exporter(() -> new Source(nodes.renewed()), target, strongOnly, log).run(once);
         }
     }
 

@@ -15,7 +15,6 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import ringwatch.client.RingwatchClient;
 
 /**
  * The bridge's place in its group. It gives each bank's partitions to a {@link BankLane} and reads no record itself, so no topic
@@ -30,11 +29,11 @@ final class KafkaBridge implements AutoCloseable, ConsumerRebalanceListener {
     /** By the topic of transfers. */
     private final Map<String, BankLane> lanes = new HashMap<>();
 
-    KafkaBridge(Map<String, Object> settings, String prefix, RingwatchClient client, Log log) {
+    KafkaBridge(Map<String, Object> settings, String prefix, Nodes nodes, Log log) {
         member = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
         try {
             shared = new BankLane.Shared(
-                    settings, prefix, Admin.create(settings), client, log, new CompletableFuture<>());
+                    settings, prefix, Admin.create(settings), nodes, log, new CompletableFuture<>());
         } catch (RuntimeException e) {
             member.close();
             throw e;

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
 
-/** The way to a cluster whose members change, since an exporter may outlive them all. Owned by the exporter's thread. */
+/** The way to a cluster whose members change, since an exporter or a bridge may outlive them all. Any thread may call. */
 final class Nodes implements AutoCloseable {
     private final Supplier<List<URI>> members;
     private final Log log;
@@ -21,15 +21,19 @@ final class Nodes implements AutoCloseable {
         client = new RingwatchClient(settings);
     }
 
-    /** Reads from those that are members now. Any earlier source is of no more use. */
-    Source source() {
+    synchronized RingwatchClient client() {
+        return client;
+    }
+
+    /** For after a setback. If the members have changed, calls of the earlier client fail. */
+    synchronized RingwatchClient renewed() {
         var next = withPresentMembers();
         if (!next.equals(settings)) {
             client.close();
             settings = next;
             client = new RingwatchClient(next);
         }
-        return new Source(client);
+        return client;
     }
 
     /** The file that lists them may be in the middle of being copied. */
@@ -44,6 +48,6 @@ final class Nodes implements AutoCloseable {
 
     @Override
     public void close() {
-        client.close();
+        client().close();
     }
 }

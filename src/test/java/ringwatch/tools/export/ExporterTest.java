@@ -263,7 +263,7 @@ class ExporterTest {
         }
     }
 
-    private static void setOnlyMember(ClusterFolder folder, FakeNode node) {
+    static void setOnlyMember(ClusterFolder folder, FakeNode node) {
         var url = FakeNode.settings(node).nodes().getFirst();
         assertThatCode(() -> folder.setMembers(List.of(new Member(5, url.getHost(), url.getPort(), true))))
                 .doesNotThrowAnyException();
