@@ -37,8 +37,8 @@ final class TransferTopic implements AutoCloseable {
     /** Time for one fetch, which brings what has come since the last was answered. */
     private static final Duration GATHERING = Duration.ofMillis(2);
 
-    /** Reads that follow each other sooner are one run. */
-    private static final Duration BREAK = Duration.ofMillis(100);
+    /** After so long a wait it looks at the topics, since the producer would have a deleted one made again. */
+    private static final Duration LULL = Duration.ofMillis(100);
 
     /** A broker that has fallen silent is then given up for another. */
     private static final int DESCRIBING_MILLIS = 5000;
@@ -48,11 +48,11 @@ final class TransferTopic implements AutoCloseable {
 
     private record Damage(TopicPartition partition, long offset, int reads) {}
 
-    /** Only through a deserializer does a consumer tell that it has new metadata. It does so within a poll. */
+    /** A fetch names the id that is in the consumer's metadata. Only a deserializer hears that this is renewed, within a poll. */
     private final class Keys extends ByteArrayDeserializer implements ClusterResourceListener {
         @Override
         public void onUpdate(ClusterResource cluster) {
-            renewedNanos = System.nanoTime();
+            lookDueNanos = System.nanoTime();
         }
     }
 
@@ -62,8 +62,7 @@ final class TransferTopic implements AutoCloseable {
     private final Log log;
     private String name = "";
     private String id = "";
-    private long readNanos = System.nanoTime();
-    private long renewedNanos = readNanos;
+    private long lookDueNanos;
     private Damage damage = new Damage(new TopicPartition("", 0), 0, 0);
 
     TransferTopic(Map<String, Object> settings, Admin admin, String replies, Log log) {
@@ -88,7 +87,8 @@ final class TransferTopic implements AutoCloseable {
 
     List<TransferBatch> read(boolean mayWait) {
         var read = new LinkedHashMap<TopicPartition, List<TransferRecord>>();
-        long endNanos = System.nanoTime() + (mayWait ? IDLE : GATHERING).toNanos();
+        long beganNanos = System.nanoTime();
+        long endNanos = beganNanos + (mayWait ? IDLE : GATHERING).toNanos();
         for (long bytes = 0; bytes < MAX_BYTES; ) {
             var records = poll(Duration.ofNanos(Math.max(0, endNanos - System.nanoTime())));
             if (records.isEmpty()) {
@@ -106,12 +106,10 @@ final class TransferTopic implements AutoCloseable {
             }
         }
         consumer.resume(consumer.paused());
-        // A fetch names the id that is in the consumer's metadata, so a run of reads with no renewal is all of one topic.
         long now = System.nanoTime();
-        if (now - readNanos >= BREAK.toNanos() || now - renewedNanos < BREAK.toNanos()) {
+        if (now - lookDueNanos >= 0 || now - beganNanos >= LULL.toNanos()) {
             requireTheSameTopics();
         }
-        readNanos = System.nanoTime();
         return read.entrySet().stream()
                 .map(each -> new TransferBatch(each.getKey(), each.getValue()))
                 .toList();
@@ -135,6 +133,7 @@ final class TransferTopic implements AutoCloseable {
             throw new Setback("there is no topic " + (present.isEmpty() ? name : replies));
         }
         id = present;
+        lookDueNanos = System.nanoTime() + IDLE.toNanos();
     }
 
     @Override

@@ -31,13 +31,13 @@ import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
 
 /**
- * Times harmless transfers of 40 banks from topic to topic, and then the same load over HTTP, each from when it was due. It starts a
+ * Times harmless transfers of 40 banks, or {@code -Dbanks}, from topic to topic, and then the same load over HTTP, each from when it was due. It starts a
  * broker and a bridge. Arguments: an empty folder, the rate, the seconds, and a running cluster's folder. With no cluster, a stand-in
  * approves everything after 20 ms, which shows what the bridge and Kafka add and cost by themselves.
  */
 final class BridgeBenchmark {
     private static final List<String> BANKS =
-            IntStream.range(0, 40).mapToObj(i -> "bank" + i).toList();
+            IntStream.range(0, Integer.getInteger("banks", 40)).mapToObj(i -> "bank" + i).toList();
     private static final int WARM_UP_SECONDS = 25;
     private static final int STAND_IN_MILLIS = 20;
     private static final String ROW =
