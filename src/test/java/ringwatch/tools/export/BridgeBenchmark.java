@@ -36,8 +36,9 @@ import ringwatch.client.RingwatchClient;
  * approves everything after 20 ms, which shows what the bridge and Kafka add and cost by themselves.
  */
 final class BridgeBenchmark {
-    private static final List<String> BANKS =
-            IntStream.range(0, Integer.getInteger("banks", 40)).mapToObj(i -> "bank" + i).toList();
+    private static final List<String> BANKS = IntStream.range(0, Integer.getInteger("banks", 40))
+            .mapToObj(i -> "bank" + i)
+            .toList();
     private static final int WARM_UP_SECONDS = 25;
     private static final int STAND_IN_MILLIS = 20;
     private static final String ROW =

@@ -42,16 +42,16 @@ class BridgeMembersIT {
                     .start();
             try {
                 while (removed.seen.isEmpty()) {
-Thread.sleep(20);
-}
+                    Thread.sleep(20);
+                }
                 ExporterTest.setOnlyMember(folder, added);
 
                 kafka.put("ringwatch.transfers.north", "key", "{}");
 
                 while (kafka.records("ringwatch.replies.north").isEmpty()) {
-Thread.sleep(100);
-}
-assertThat(added.seen).isNotEmpty();
+                    Thread.sleep(100);
+                }
+                assertThat(added.seen).isNotEmpty();
             } finally {
                 bridge.destroyForcibly().onExit().join();
             }
