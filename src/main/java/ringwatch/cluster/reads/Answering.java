@@ -39,7 +39,7 @@ final class Answering {
         var missing = BitSet.valueOf(asks.needs());
         missing.andNot(whole);
         var questions = asks.questions();
-        answers = missing.isEmpty() ? new Slots(questions.kinds(), new Object[questions.size()]) : Slots.NONE;
+        answers = missing.isEmpty() ? Slots.empty(questions.kinds(), questions.size(), asks.label()) : Slots.NONE;
         left.set(0, answers.size());
     }
 
@@ -76,7 +76,10 @@ final class Answering {
         try {
             if (question != null && handler != null && bytes < FULL_BYTES) {
                 var answer = handler.answer(asks.shards()[slot], question);
-                bytes += asks.label().lane() == Question.Lane.QUERY ? Weight.bytesOf(answer) : 0;
+                if (answers.weights() != null) {
+                    answers.weights()[slot] = Weight.bytesOf(answer);
+                    bytes += answers.weights()[slot];
+                }
                 answers.values()[slot] = answer;
             }
         } catch (WouldWait wait) {

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Nanos;
-import ringwatch.base.wire.Weight;
 
 /** Some work that reads the shards as of an entry of the log, until it is done or any thread calls it off. */
 public final class Job {
@@ -75,19 +74,20 @@ public final class Job {
         return new Job(index, fallback, itsRoom, calledOff);
     }
 
-    /** For a question that is being asked: hands its answer on if there is room for it. */
-    <A> Consumer<A> ifItFits(Consumer<A> then) {
-        if (room == null) {
-            return then;
+    /** For a question in the lane of queries. */
+    void onQuery() {
+        if (room != null) {
+            room.onQuestion.run();
         }
-        room.onQuestion.run();
-        return answer -> {
-            if (room.tryHold.test(Weight.bytesOf(answer))) {
-                then.accept(answer);
-            } else {
-                room.onNone.run();
-            }
-        };
+    }
+
+    /** For its answer, of this weight. */
+    boolean findsRoom(long bytes) {
+        boolean fits = room == null || room.tryHold.test(bytes);
+        if (room != null && !fits) {
+            room.onNone.run();
+        }
+        return fits;
     }
 
     /** Says when a transfer will time out for want of it, before its first step. */

@@ -136,7 +136,7 @@ final class QuestionBatch {
     /** From any thread while it is open. A question that is called off meanwhile may still be in the message. */
     synchronized Asks asks(Label label) {
         isOpen = false;
-        var slots = new Slots(kinds, Arrays.copyOf(questions, size));
+        var slots = new Slots(kinds, Arrays.copyOf(questions, size), null);
         return new Asks(label, false, index, group.shards(), Arrays.copyOf(shards, size), slots);
     }
 
@@ -146,7 +146,9 @@ final class QuestionBatch {
             var answer = answers.values()[i];
             if (answer != null && questions[i] != null) {
                 questions[i] = null;
-                jobs[i].step(taker(i), answer, failureLog);
+                if (answers.weights() == null || jobs[i].findsRoom(answers.weights()[i])) {
+                    jobs[i].step(taker(i), answer, failureLog);
+                }
             }
         }
     }

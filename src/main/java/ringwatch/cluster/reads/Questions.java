@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Invariant;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Formats;
+import ringwatch.base.wire.Weight;
 import ringwatch.base.wire.WireId;
 import ringwatch.cluster.mesh.Mesh;
 import ringwatch.cluster.mesh.Transport;
@@ -39,9 +40,17 @@ public final class Questions implements Answers {
         }
     }
 
-    /** Questions or their answers, in numbered slots. An empty slot has no value. */
-    record Slots(Kind[] kinds, @Nullable Object[] values) {
-        static final Slots NONE = new Slots(new Kind[0], new Object[0]);
+    /**
+     * Questions or their answers, in numbered slots. An empty slot has no value.
+     *
+     * @param weights of each value, in the lane of queries. They do not travel, since a reader sees each value's size
+     */
+    record Slots(Kind[] kinds, @Nullable Object[] values, long @Nullable [] weights) {
+        static final Slots NONE = new Slots(new Kind[0], new Object[0], null);
+
+        static Slots empty(Kind[] kinds, int size, Label label) {
+            return new Slots(kinds, new Object[size], label.lane == Question.Lane.QUERY ? new long[size] : null);
+        }
 
         int size() {
             return values.length;
@@ -136,7 +145,7 @@ public final class Questions implements Answers {
                 boolean isReminder = in.readBoolean();
                 long index = in.readVarLong(true);
                 long[] needs = LONGS.read(in);
-                var questions = readSlots(in, Kind::question);
+                var questions = readSlots(in, label, Kind::question);
                 int[] shards = in.readInts(questions.size(), true);
                 return new Asks(label, isReminder, index, needs, shards, questions, in.readInt());
             }
@@ -166,12 +175,13 @@ public final class Questions implements Answers {
 
             @Override
             public Replies read(Input in) {
+                var label = readLabel(in);
                 return new Replies(
-                        readLabel(in),
+                        label,
                         in.readBoolean(),
                         in.readVarLong(true),
                         in.readVarLong(true),
-                        readSlots(in, Kind::answer),
+                        readSlots(in, label, Kind::answer),
                         in.readInt());
             }
         };
@@ -202,15 +212,19 @@ public final class Questions implements Answers {
         }
     }
 
-    private Slots readSlots(Input in, Function<Kind, Codec<Object>> codec) {
+    private Slots readSlots(Input in, Label label, Function<Kind, Codec<Object>> codec) {
         int size = in.readVarInt(true);
         Objects.checkFromIndexSize(in.position(), size, in.limit());
-        var slots = new Slots(new Kind[size], new Object[size]);
+        var slots = Slots.empty(new Kind[size], size, label);
         for (int i = 0; i < size; i++) {
             int tag = in.readVarInt(true);
             if (tag != NOTHING) {
                 slots.kinds[i] = Objects.requireNonNull(byTag.get(tag));
+                int start = in.position();
                 slots.values[i] = codec.apply(slots.kinds[i]).read(in);
+                if (slots.weights != null) {
+                    slots.weights[i] = Weight.ofEncoded(in.position() - start);
+                }
             }
         }
         return slots;

@@ -78,7 +78,7 @@ public final class Router {
 
         @Override
         public <A> void ask(int shard, Question<A> question, Consumer<A> then) {
-            ask(shards.groups(), shard, question, question.lane() == Lane.QUERY ? job.ifItFits(then) : then);
+            ask(shards.groups(), shard, question, then);
         }
 
         @Override
@@ -128,6 +128,9 @@ public final class Router {
         }
 
         private void ask(Groups groups, int shard, Question<?> question, Consumer<?> taker) {
+            if (question.lane() == Lane.QUERY) {
+                job.onQuery();
+            }
             var courier = courier(question.lane() == Lane.QUICK ? quickLane : question.lane());
             if (question.delayNanos() > 0) {
                 loop.after(question.delayNanos(), () -> courier.ask(job, groups, shard, question, taker));
