@@ -70,8 +70,7 @@ final class Relay implements Follower.Listener {
         parts.leadership.onChange(() -> parts.front.execute(this::onNewLeader));
         parts.mesh.open();
         machine.log().onChange(() -> {
-            parts.follower.onLogChanged();
-            parts.feedServer.onLogChanged();
+            parts.feedServer.onLogChanged(parts.follower::onLogChanged);
             parts.sequencer.wake();
         });
         parts.front.execute(() -> {

@@ -129,6 +129,7 @@ public final class FeedServer {
         }
     }
 
+    private final Loop loop;
     private final Mesh mesh;
     private final ReplicatedLog log;
     private final RecentEntries recent;
@@ -139,11 +140,12 @@ public final class FeedServer {
     private final Map<Integer, Watch> watches = new TreeMap<>();
 
     public FeedServer(Loop loop, Mesh mesh, ReplicatedLog log, RecentEntries recent) {
+        this.loop = loop;
         this.mesh = mesh;
         this.log = log;
         this.recent = recent;
         this.serving = new Coalescer(loop, 0, this::serve);
-        recent.onChange(this::onLogChanged);
+        recent.onChange(this::wake);
         mesh.listen(Fetch.class, loop, this::onRequest);
         mesh.listen(Confirm.class, loop, this::onRequest);
         mesh.listen(Stop.class, loop, this::onRequest);
@@ -152,8 +154,20 @@ public final class FeedServer {
         Zstandard.load();
     }
 
-    /** From any thread. */
-    public void onLogChanged() {
+    /**
+     * From any thread. A feeder's own reading comes after its readers' frames, which leave by the same thread and would wait while it
+     * applies the entry.
+     */
+    public void onLogChanged(Runnable ownReading) {
+        wake();
+        if (readers.length == 0) {
+            ownReading.run();
+        } else {
+            loop.execute(ownReading);
+        }
+    }
+
+    private void wake() {
         if (hasReaders) {
             serving.request();
         }
