@@ -38,6 +38,12 @@ public final class NodeJvm {
 
     private static final int MOST_NODES_PER_CORE = 3;
 
+    /**
+     * Java leaves the branches that were never taken out of its optimised code, and throws that away when one is. A follower that comes
+     * to lead takes many at once, while all transfers wait for it. See journal/a-cheaper-move.md.
+     */
+    private static final List<String> NO_TRAPS = List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
     private static final String LIMIT = "-Dringwatch.memory.bytes=";
 
     private NodeJvm() {}
@@ -90,6 +96,9 @@ public final class NodeJvm {
         var flags = flags((int) sharing, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, extra);
         if (sharing == folder.members().size()) {
             flags.add("-Dringwatch.nodes.per.core=" + nodesPerCore((int) sharing, system.getAvailableProcessors()));
+        }
+        if (!folder.member(id).holdsGraph()) {
+            flags.addAll(NO_TRAPS);
         }
         flags.addAll(extra);
         return flags;
