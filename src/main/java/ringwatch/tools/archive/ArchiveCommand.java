@@ -11,7 +11,6 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.base.loop.Nanos;
@@ -21,9 +20,8 @@ import ringwatch.serve.archive.ArchiveWriter;
 import ringwatch.serve.archive.Archiver;
 import ringwatch.serve.shelf.Shelf;
 import ringwatch.serve.shelf.Vault;
-import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import ringwatch.tools.command.ShelfName;
 
 /** {@code ringwatch archive}. */
@@ -31,15 +29,12 @@ import ringwatch.tools.command.ShelfName;
         name = "archive",
         description =
                 "Copies the log to a folder as it grows, encrypted, with DIR/archiver.token if there is one. `up --restore BACKUP --archive TO` replays it.")
-public final class ArchiveCommand extends Printing implements Callable<Integer> {
+public final class ArchiveCommand extends OnCluster implements Callable<Integer> {
     /** Shorter trouble, such as a change of leader, is not worth a line. */
     private static final long QUIET_NANOS = Nanos.seconds(3);
 
     private static final long REPEAT_NANOS = Nanos.seconds(60);
     private static final long ONCE_GIVES_UP_NANOS = Nanos.seconds(30);
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Parameters(
             paramLabel = "TO",

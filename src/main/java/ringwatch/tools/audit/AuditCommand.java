@@ -8,22 +8,17 @@ import java.util.SequencedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.client.ClientSettings;
 import ringwatch.client.RingwatchClient;
-import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 
 /** {@code ringwatch audit}. */
 @Command(name = "audit", description = "Checks a cluster's records against its promises. Exits 0 if they hold.")
-public final class AuditCommand extends Printing implements Callable<Integer> {
+public final class AuditCommand extends OnCluster implements Callable<Integer> {
     private static final long READY_PATIENCE_SECONDS = 5;
     private static final Duration RETRY_FOR = Duration.ofSeconds(30);
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Option(
             names = "--sample",

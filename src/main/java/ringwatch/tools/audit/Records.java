@@ -24,6 +24,7 @@ import ringwatch.base.model.Saved;
 import ringwatch.base.model.Transfer;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.Replies;
 import tools.jackson.databind.JsonNode;
 
 /** Reads a cluster's records back into the model. Every call waits for its answer. */
@@ -98,11 +99,8 @@ public record Records(RingwatchClient client, Currency currency) {
 
     /** For a call that saves nothing. */
     JsonNode ask(String path, JsonNode body) {
-        return client.call(Call.post(path, Call.JSON, body.toString().getBytes(UTF_8))
-                        .asRepeatable())
-                .join()
-                .orThrow()
-                .json();
+        return Replies.jsonOf(client.call(
+                Call.post(path, Call.JSON, body.toString().getBytes(UTF_8)).asRepeatable()));
     }
 
     long announcedThrough() {

@@ -23,9 +23,9 @@ import ringwatch.base.input.EventParser;
 import ringwatch.base.loop.Nanos;
 import ringwatch.client.Call;
 import ringwatch.client.RingwatchClient;
-import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
+import ringwatch.tools.command.Replies;
 import ringwatch.tools.dataset.FileOptions;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -36,13 +36,10 @@ import tools.jackson.databind.node.ObjectNode;
         sortOptions = false,
         modelTransformer = RuleOptions.class,
         description = "Judges saved transfers under other rules, beside the rules in force. Changes nothing.")
-public final class BacktestCommand extends Printing implements Callable<Integer> {
+public final class BacktestCommand extends OnCluster implements Callable<Integer> {
     private static final long RECENT_POSITIONS = 100_000;
     private static final long DEFAULT_SAMPLE = 2_000;
     private static final long PROGRESS_NANOS = Nanos.seconds(5);
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Option(
             names = "--from",
@@ -151,10 +148,7 @@ public final class BacktestCommand extends Printing implements Callable<Integer>
     }
 
     private Selection select(RingwatchClient client) {
-        long newest = client.get("/v1/committed")
-                .join()
-                .orThrow()
-                .json()
+        long newest = Replies.jsonOf(client.get("/v1/committed"))
                 .required("announced_through")
                 .asLong();
         long last = Math.min(newest, requireNonNullElse(to, newest));

@@ -12,12 +12,12 @@ import ringwatch.client.FollowUps;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.Replies;
 
 @Command(
         name = "approvals",
         description = "Lists, shows, approves and declines the changes that wait for a second name.")
 final class ApprovalsCommand extends Printing {
-    private static final int PAGE = 1000;
 
     /** Who asks. */
     static final class Caller {
@@ -53,22 +53,16 @@ final class ApprovalsCommand extends Printing {
     @Command(name = "list", description = "Lists each request's id, who asked, when, and for what.")
     void list(@Mixin Caller caller) throws IOException {
         try (var client = caller.connect()) {
-            var page = client.page("approvals", null, PAGE).join().orThrow().json();
-            while (!page.required("items").isEmpty()) {
-                for (var item : page.required("items")) {
-                    out().printf(
+            Replies.forEachItem(
+                    client,
+                    "approvals",
+                    item -> out().printf(
                                     "%s  %s  %s  %s %s%n",
                                     item.required("id").asString(),
                                     item.required("at").asString(),
                                     item.required("who").asString(),
                                     item.required("kind").asString(),
-                                    item.required("what"));
-                }
-                page = client.page("approvals", page.required("next").asString(), PAGE)
-                        .join()
-                        .orThrow()
-                        .json();
-            }
+                                    item.required("what")));
         }
     }
 
@@ -77,10 +71,7 @@ final class ApprovalsCommand extends Printing {
             @Mixin Caller caller, @Parameters(paramLabel = "ID", description = "As `approvals list` shows.") String id)
             throws IOException {
         try (var client = caller.connect()) {
-            out().println(client.get("/v1/approvals/" + Call.encode(id))
-                    .join()
-                    .orThrow()
-                    .json()
+            out().println(Replies.jsonOf(client.get("/v1/approvals/" + Call.encode(id)))
                     .toPrettyString());
         }
     }

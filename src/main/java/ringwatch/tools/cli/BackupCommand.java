@@ -7,7 +7,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.client.CallFailed;
@@ -17,19 +16,15 @@ import ringwatch.serve.backup.Backup;
 import ringwatch.serve.backup.Horizon;
 import ringwatch.serve.shelf.Shelf;
 import ringwatch.tools.archive.Keying;
-import ringwatch.tools.command.DirOption;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import ringwatch.tools.command.ShelfName;
 
 @Command(
         name = "backup",
         description = "Writes a consistent, encrypted backup of a running cluster. `up --restore` reads it.")
-final class BackupCommand extends Printing implements Callable<Integer> {
+final class BackupCommand extends OnCluster implements Callable<Integer> {
     /** Receiving the pages is about a quarter of the work. */
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Parameters(
             paramLabel = "TO",

@@ -4,18 +4,13 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import ringwatch.tools.command.DirOption;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 
 @Command(name = "changes", description = "Prints who changed what, oldest first, as one JSON object a line.")
-final class ChangesCommand extends Printing implements Callable<Integer> {
+final class ChangesCommand extends OnCluster implements Callable<Integer> {
     private static final int PAGE = 1000;
     private static final Duration PAUSE = Duration.ofSeconds(1);
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Option(
             names = "--after",

@@ -2,18 +2,14 @@ package ringwatch.tools.cli;
 
 import java.util.Locale;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.client.Call;
-import ringwatch.tools.command.DirOption;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
+import ringwatch.tools.command.Replies;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "clock", description = "Shows the clocks of the log's members, and whether transfers can be stamped.")
-final class ClockCommand extends Printing implements Runnable {
-    @Mixin
-    private DirOption dir = new DirOption();
-
+final class ClockCommand extends OnCluster implements Runnable {
     @Option(
             names = "--reset-stamps",
             description = "Lets stamps that stand ahead go on from the agreed time. Saved transfers keep theirs.")
@@ -26,10 +22,8 @@ final class ClockCommand extends Printing implements Runnable {
             if (resetStamps && shown.hasNonNull("last_stamp")) {
                 var path = "/v1/clock/reset?last_stamp="
                         + Call.encode(shown.required("last_stamp").asString());
-                shown = client.call(Call.post(path, Call.JSON, new byte[0]).asRepeatable())
-                        .join()
-                        .orThrow()
-                        .json();
+                shown = Replies.jsonOf(
+                        client.call(Call.post(path, Call.JSON, new byte[0]).asRepeatable()));
             }
             print(shown);
         }

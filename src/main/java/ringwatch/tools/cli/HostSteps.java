@@ -10,10 +10,6 @@ import ringwatch.base.model.Member;
 final class HostSteps {
     private HostSteps() {}
 
-    static void print(ClusterFolder folder, List<Member> nodes, PrintWriter out) {
-        print(folder, nodes, null, out);
-    }
-
     /** With an origin, each host first restores its node from that. */
     static void print(ClusterFolder folder, List<Member> nodes, @Nullable String origin, PrintWriter out) {
         out.println("The folder holds every key of the cluster. Give each host only these files of it, once:");

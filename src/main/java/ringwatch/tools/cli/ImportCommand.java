@@ -8,18 +8,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.base.input.EventParser;
-import ringwatch.tools.command.DirOption;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import ringwatch.tools.dataset.EarlierReleases;
 import ringwatch.tools.dataset.FileOptions;
 import ringwatch.tools.dataset.Importer;
 import ringwatch.tools.legacy.EarlierImports;
 
 @Command(name = "import", description = "Loads reference data and history. Run again, it loads only what is missing.")
-final class ImportCommand extends Printing implements Callable<Integer> {
-    @Mixin
-    private DirOption dir = new DirOption();
-
+final class ImportCommand extends OnCluster implements Callable<Integer> {
     @Mixin
     private FileOptions files = new FileOptions();
 

@@ -9,20 +9,16 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.base.config.Sites;
 import ringwatch.tools.archive.Keying;
-import ringwatch.tools.command.DirOption;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 
 @Command(name = "init", description = "Writes the configuration and credentials of a cluster on many machines.")
-final class InitCommand extends Printing implements Callable<Integer> {
+final class InitCommand extends OnCluster implements Callable<Integer> {
     private static final String HOW_TO_NAME_SITES =
             "To survive that, spread the hosts over three sites or more, and name each as HOST@SITE.";
     private static final String ANY_SITE_MAY_BE_LOST = """
     Any one site may be lost, and nothing saved with it. Service then goes on for good if the other sites have room for its copies.
     If not, it goes on until the log has filled the disks of its members: about 9 hours for each 100 GB free, at 30,000 transfers a second.
     `status` says which holds, and for how long at your pace.""";
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Option(
             names = "--hosts",

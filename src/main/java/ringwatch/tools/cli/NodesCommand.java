@@ -111,7 +111,7 @@ final class NodesCommand extends Printing {
             new LocalNodes(folder, err())
                     .up(id -> added.stream().anyMatch(member -> member.id() == id), START_PATIENCE);
         } else {
-            HostSteps.print(folder, added, out());
+            HostSteps.print(folder, added, null, out());
         }
         out().println("Shards move once all nodes are ready. `status` shows the progress.");
     }

@@ -11,8 +11,7 @@ import picocli.CommandLine.Parameters;
 import ringwatch.client.FollowUps;
 import ringwatch.client.RingwatchClient;
 import ringwatch.serve.iso.Totals;
-import ringwatch.tools.command.DirOption;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import ringwatch.tools.command.SenderOptions;
 import ringwatch.tools.dataset.OutcomeFile;
 import tools.jackson.databind.JsonNode;
@@ -21,12 +20,9 @@ import tools.jackson.databind.JsonNode;
         name = "outcomes",
         description =
                 "Sends what became of payments, and prints one JSON line for each. Sending a file again is harmless.")
-final class OutcomesCommand extends Printing implements Callable<Integer> {
+final class OutcomesCommand extends OnCluster implements Callable<Integer> {
     private static final int MAX_TRIES = 10;
     private static final Duration PAUSE = Duration.ofSeconds(1);
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Mixin
     private SenderOptions sender = new SenderOptions();

@@ -11,17 +11,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import ringwatch.serve.shelf.FolderShelf;
 import ringwatch.serve.shelf.Shelf;
-import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
 import ringwatch.tools.command.NodeClaim;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import ringwatch.tools.command.ShelfName;
 
 @Command(name = "restore", description = "Writes one node's data on its own host, after `init --restore --on-hosts`.")
-final class RestoreCommand extends Printing implements Callable<Integer> {
-    @Mixin
-    private DirOption dir = new DirOption();
-
+final class RestoreCommand extends OnCluster implements Callable<Integer> {
     @Option(names = "--id", required = true, paramLabel = "I", description = "The node's number, from 0.")
     private int id;
 

@@ -2,11 +2,9 @@ package ringwatch.tools.cli;
 
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.client.Call;
-import ringwatch.tools.command.DirOption;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -14,12 +12,9 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "retention",
         description = "Shows how long edges and records are kept, or changes it. What is forgotten never returns.")
-final class RetentionCommand extends Printing implements Runnable {
+final class RetentionCommand extends OnCluster implements Runnable {
     private static final String PATH = "/v1/retention";
     private static final String FOREVER = "forever";
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Option(
             names = "--edges",

@@ -8,20 +8,15 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.NodeReport;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import ringwatch.tools.command.StatusPoll;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(name = "status", description = "Shows each node's process, readiness, part in the log and size.")
-final class StatusCommand extends Printing implements Runnable {
+final class StatusCommand extends OnCluster implements Runnable {
     private static final Duration PATIENCE = Duration.ofMillis(900);
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;

@@ -9,18 +9,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import ringwatch.base.input.EventParser;
 import ringwatch.client.RingwatchClient;
-import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import ringwatch.tools.command.SenderOptions;
 import ringwatch.tools.dataset.FileOptions;
 import ringwatch.tools.dataset.Submitter;
 
 @Command(name = "submit", description = "Submits a file of transfers in order, and prints one JSON line for each.")
-final class SubmitCommand extends Printing implements Callable<Integer>, Submitter.Listener {
-    @Mixin
-    private DirOption dir = new DirOption();
-
+final class SubmitCommand extends OnCluster implements Callable<Integer>, Submitter.Listener {
     @Mixin
     private FileOptions files = new FileOptions();
 

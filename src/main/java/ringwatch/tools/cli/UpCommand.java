@@ -20,18 +20,14 @@ import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
 import ringwatch.base.net.Addresses;
 import ringwatch.tools.archive.Keying;
-import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 
 @Command(
         name = "up",
         description =
                 "Creates a cluster on this machine if it is new, starts its nodes, and waits until all are ready.")
-final class UpCommand extends Printing implements Callable<Integer> {
-    @Mixin
-    private DirOption dir = new DirOption();
-
+final class UpCommand extends OnCluster implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "5 or more. Default: 5.")
     private @Nullable Integer nodes;
 

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import ringwatch.base.model.TextRule;
 import ringwatch.base.wire.Formats;
@@ -19,17 +18,13 @@ import ringwatch.client.ClientSettings;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.archive.Keying;
-import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Failure;
-import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.OnCluster;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "upgrade", description = "Shows each node's release, and the cluster's format.")
-final class UpgradeCommand extends Printing implements Runnable {
+final class UpgradeCommand extends OnCluster implements Runnable {
     private static final String ROW = "%4s  %-12s  %s%n";
-
-    @Mixin
-    private DirOption dir = new DirOption();
 
     @Option(
             names = "--finish",

@@ -12,12 +12,12 @@ import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
 import ringwatch.tools.command.DirOption;
 import ringwatch.tools.command.Printing;
+import ringwatch.tools.command.Replies;
 import ringwatch.tools.command.SenderOptions;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "waiting", description = "Lists, releases and rejects the payments that wait: a bank's own, or all.")
 final class WaitingCommand extends Printing {
-    private static final int PAGE = 1000;
 
     /** One payment, and who acts on it. */
     static final class Deed {
@@ -43,14 +43,7 @@ final class WaitingCommand extends Printing {
     @Command(name = "list", description = "Prints one JSON line for each, the oldest first.")
     void list(@Mixin DirOption dir, @Mixin SenderOptions sender) throws IOException {
         try (var client = new RingwatchClient(sender.settingsFor(dir))) {
-            var page = client.page("waiting", null, PAGE).join().orThrow().json();
-            while (!page.required("items").isEmpty()) {
-                page.required("items").forEach(out()::println);
-                page = client.page("waiting", page.required("next").asString(), PAGE)
-                        .join()
-                        .orThrow()
-                        .json();
-            }
+            Replies.forEachItem(client, "waiting", out()::println);
         }
     }
 

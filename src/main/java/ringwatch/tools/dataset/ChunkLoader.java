@@ -21,6 +21,7 @@ import ringwatch.base.wire.Codec;
 import ringwatch.client.Call;
 import ringwatch.client.Reply;
 import ringwatch.client.RingwatchClient;
+import ringwatch.tools.command.Replies;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -125,12 +126,7 @@ public final class ChunkLoader {
 
     /** The position above which a run that starts now is to undo nothing. */
     public static long position(RingwatchClient client) {
-        return client.get("/v1/imports")
-                .join()
-                .orThrow()
-                .json()
-                .required("position")
-                .asLong();
+        return Replies.jsonOf(client.get("/v1/imports")).required("position").asLong();
     }
 
     /** From now on the cluster lets no row undo a change above a position. An earlier run's position and dialect stand. */
@@ -161,11 +157,7 @@ public final class ChunkLoader {
         return client.call(call.asRepeatable()).join().orThrow();
     }
 
-    static Call put(SavedChunks under, int number, byte[] chunk) {
-        return put(under, number, "", chunk);
-    }
-
-    private static Call put(SavedChunks under, int number, String query, byte[] chunk) {
+    static Call put(SavedChunks under, int number, String query, byte[] chunk) {
         return Call.put(under.path() + "/" + number + query, "application/octet-stream", chunk);
     }
 

@@ -77,7 +77,7 @@ final class StoredRows {
             return ChunkLoader.Loaded.notSent(true);
         }
         var call = ChunkLoader.put(
-                saved, saved.numbers().last(), Codec.of(ImportChunk.class).encode(new ImportChunk(events)));
+                saved, saved.numbers().last(), "", Codec.of(ImportChunk.class).encode(new ImportChunk(events)));
         return ChunkLoader.Loaded.of(client.call(call).join(), true);
     }
 
