@@ -136,13 +136,7 @@ public final class OutcomeRequest {
         open.set(0, lines.size());
     }
 
-    /** Gives each line's fate. Its steps run on the executor, one after another. */
-    public static CompletableFuture<List<Fate>> save(
-            Service service, List<Line> lines, Grant sender, Author author, Executor executor) {
-        return save(service, lines, sender, author, ANYHOW, executor);
-    }
-
-    /** The same, while what gives the sender her right still holds. That is read anew for each try. */
+    /** Gives each line's fate. Her right to send them is read anew for each try. Its steps run on the executor, one after another. */
     public static CompletableFuture<List<Fate>> save(
             Service service,
             List<Line> lines,

@@ -59,12 +59,12 @@ public interface EdgeStore extends Edges, LargeLists {
     void eraseThrough(long position);
 
     /** Slow thread. Merges runs of one shard if any need it, or else brings one back into memory. Returns whether it did. */
-    boolean compact();
+    default boolean compact() {
+        return compact(1);
+    }
 
     /** The same, for up to so many shards side by side. */
-    default boolean compact(int shardsAtOnce) {
-        return compact();
-    }
+    boolean compact(int shardsAtOnce);
 
     /** Slow thread. */
     Scrub scrub();
@@ -100,12 +100,8 @@ public interface EdgeStore extends Edges, LargeLists {
     long recentBytes();
 
     /** On the slow thread: of the files that merges have replaced, but which stay on disk until the next checkpoint. */
-    default long replacedBytes() {
-        return 0;
-    }
+    long replacedBytes();
 
     /** Whether merges have fallen so far behind that reads suffer. */
-    default boolean hasTooManyRuns() {
-        return false;
-    }
+    boolean hasTooManyRuns();
 }

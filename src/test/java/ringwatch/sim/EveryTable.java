@@ -44,8 +44,8 @@ record EveryTable(SimulatedCluster cluster) {
                                 new Action(Action.Target.TRANSFER, subject, Action.Verb.RELEASE, "ada", 0, "", 0, 0))));
         cluster.save(List.of(new Transfer(subject, subject, subject, 1, 0, true, null)));
         long position = cluster.witness.first(subject).orElseThrow().position();
-        save(new Event.OutcomeTold(
-                new PaymentOutcome(subject, position, PaymentOutcome.Kind.SETTLED, "", 0, "", false, "ada", 0)));
+        save(new Event.OutcomeTold(new PaymentOutcome(
+                subject, position, PaymentOutcome.Kind.SETTLED, "", 0, "", false, "ada", 0, 0, 0, 0)));
         var mixed = Name.of("aB%030d".formatted(name.length()));
         cluster.save(List.of(new Transfer(mixed, subject, subject, 1, 0, true, null)));
         var ring = cluster.openRing(3);

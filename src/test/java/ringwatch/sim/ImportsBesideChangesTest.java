@@ -140,7 +140,7 @@ class ImportsBesideChangesTest {
     }
 
     private void begin(String file) {
-        save(new Event.ImportBegan(file, read(imports -> imports.file(file)).position()));
+        save(new Event.ImportBegan(file, read(imports -> imports.file(file)).position(), null));
     }
 
     private void save(Event event) {

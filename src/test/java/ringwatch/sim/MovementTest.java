@@ -232,6 +232,17 @@ class MovementTest {
         long position = cluster.witness.first(transfer.id()).orElseThrow().position();
         boolean undoes = kind == Kind.REJECTED || (kind == Kind.RETURNED && returnedMinor == transfer.amountMinor());
         return new Event.OutcomeTold(new PaymentOutcome(
-                transfer.id(), position, kind, returnedMinor > 0 ? "R1" : "", returnedMinor, "", undoes, "north", 0));
+                transfer.id(),
+                position,
+                kind,
+                returnedMinor > 0 ? "R1" : "",
+                returnedMinor,
+                "",
+                undoes,
+                "north",
+                0,
+                0,
+                0,
+                0));
     }
 }

@@ -313,7 +313,10 @@ class SecondApprovalsTest {
                         "",
                         true,
                         "ada",
-                        1)));
+                        1,
+                        0,
+                        0,
+                        0)));
 
         assertThat(standingOf(small).objections())
                 .map(Standing.Objection::ground)
@@ -333,8 +336,8 @@ class SecondApprovalsTest {
     void aRejectionThatIsSentAgainIsTheObjectionThatAReleaseHasOverruled() {
         var large = hold("large", 1000);
         long position = standingOf(large).file().position();
-        var rejection = new Event.OutcomeTold(
-                new PaymentOutcome(large.id(), position, PaymentOutcome.Kind.REJECTED, "", 0, "", true, "ada", 1));
+        var rejection = new Event.OutcomeTold(new PaymentOutcome(
+                large.id(), position, PaymentOutcome.Kind.REJECTED, "", 0, "", true, "ada", 1, 0, 0, 0));
         ask(ada, rejection);
         var wish = ((Event.Acted) staff.resolution(ana, Action.Verb.RELEASE, large)).action();
         var view = Viewpoint.ofAll("ana");

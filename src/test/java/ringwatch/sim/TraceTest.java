@@ -329,6 +329,9 @@ class TraceTest {
                         "",
                         false,
                         "north",
+                        0,
+                        0,
+                        0,
                         0)));
     }
 

@@ -74,11 +74,7 @@ public sealed interface Event {
     record ImportBegan(
             String fileDigest,
             long position,
-            @Since(4) @Nullable String dialect) implements Event, Upkeep {
-        public ImportBegan(String fileDigest, long position) {
-            this(fileDigest, position, null);
-        }
-    }
+            @Since(4) @Nullable String dialect) implements Event, Upkeep {}
 
     /** All of a file's chunks are saved, so its own changes need no longer be told from others. */
     record ImportEnded(String fileDigest) implements Event, Upkeep {}

@@ -35,19 +35,6 @@ public record PaymentOutcome(
         RETURN_REJECTED
     }
 
-    public PaymentOutcome(
-            Name transfer,
-            long transferPosition,
-            Kind kind,
-            String returnId,
-            long amountMinor,
-            String reason,
-            boolean undoes,
-            String by,
-            long atMicros) {
-        this(transfer, transferPosition, kind, returnId, amountMinor, reason, undoes, by, atMicros, 0, 0, 0);
-    }
-
     public PaymentOutcome at(long micros) {
         return with(undoes, micros, paysMinor);
     }

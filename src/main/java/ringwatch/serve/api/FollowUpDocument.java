@@ -82,7 +82,7 @@ final class FollowUpDocument {
                     listed.add(item);
                     lines.add(new OutcomeRequest.Line(sought, null, null));
                 }));
-        return OutcomeRequest.save(service, lines, call.caller(), call.author(), call.executor())
+        return OutcomeRequest.save(service, lines, call.caller(), call.author(), OutcomeRequest.ANYHOW, call.executor())
                 .thenAccept(fates -> {
                     for (int i = 0; i < fates.size(); i++) {
                         if (fates.get(i) instanceof Fate.Found(var id)) {

@@ -144,7 +144,7 @@ final class OutcomeRoutes {
             throw Problem.refused("too many outcomes of this token are under way");
         }
         var lines = statements.stream().map(Statement::line).toList();
-        return OutcomeRequest.save(service, lines, call.caller(), call.author(), call.executor())
+        return OutcomeRequest.save(service, lines, call.caller(), call.author(), OutcomeRequest.ANYHOW, call.executor())
                 .thenApply(fates -> {
                     if (!fates.isEmpty()
                             && fates.stream().allMatch(Fate.Failed.class::isInstance)

@@ -137,11 +137,6 @@ public final class RunEdgeStore implements EdgeStore {
     }
 
     @Override
-    public boolean compact() {
-        return compact(1);
-    }
-
-    @Override
     public boolean compact(int shardsAtOnce) {
         return keeper.compact(shardsAtOnce);
     }

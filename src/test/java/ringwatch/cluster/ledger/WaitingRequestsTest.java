@@ -210,7 +210,7 @@ class WaitingRequestsTest {
 
     private static Event settlement(int position) {
         return new Event.OutcomeTold(new PaymentOutcome(
-                Name.of("T" + position), position, PaymentOutcome.Kind.SETTLED, "", 0, "", false, "north", 1));
+                Name.of("T" + position), position, PaymentOutcome.Kind.SETTLED, "", 0, "", false, "north", 1, 0, 0, 0));
     }
 
     private static Event largeChange(int day) {

@@ -189,7 +189,8 @@ class MovementIT {
                     .status();
             assertThat(status).isIn(waits ? List.of(200) : List.of(200, 409));
             if (status == 200) {
-                var outcome = new PaymentOutcome(Name.of(held), 1, kind, "", returnedMinor, "", false, "admin", 0);
+                var outcome =
+                        new PaymentOutcome(Name.of(held), 1, kind, "", returnedMinor, "", false, "admin", 0, 0, 0, 0);
                 oracle.add(new Saved(++position, new Event.OutcomeTold(outcome)));
             }
         }

@@ -13,7 +13,6 @@ import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Keys;
 import ringwatch.base.model.Saved;
 import ringwatch.base.model.Subject;
-import ringwatch.base.wire.Formats;
 import ringwatch.cluster.parcel.Packer;
 import ringwatch.cluster.reads.Answers;
 import ringwatch.cluster.reads.Reads;
@@ -59,28 +58,6 @@ public final class MuleCheck implements Check, Packer.Mules {
                 Turns.UNCOUNTED,
                 heap,
                 () -> Probe.ANY_MULE_FORMAT - 1,
-                LongStream::empty);
-    }
-
-    /** One that shares its memory with nothing else. */
-    public MuleCheck(
-            Keys keys,
-            Edges edges,
-            Facts facts,
-            Supplier<Object> holdings,
-            Thresholds limits,
-            Optional<FilterFiles> files,
-            Turns.Giver turns) {
-        this(
-                keys,
-                edges,
-                facts,
-                holdings,
-                limits,
-                files,
-                turns,
-                new HeapAccount(limits.sharedBytes()),
-                () -> Formats.NEWEST,
                 LongStream::empty);
     }
 
@@ -200,11 +177,6 @@ public final class MuleCheck implements Check, Packer.Mules {
     /** The largest accounts may have changed. A fetched shard's are read before its first checkpoint brings it questions. */
     public void lookForHubs() {
         largeHubs.lookAgain();
-    }
-
-    /** About how much of the heap the account table and the filters take. */
-    public long filterBytes() {
-        return filters.bytes();
     }
 
     /** And the edges of hubs, which the heap's account counts as free. */

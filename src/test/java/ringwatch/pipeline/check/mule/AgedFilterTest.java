@@ -90,11 +90,11 @@ class AgedFilterTest extends MuleStory {
     void moreTransfersBetweenTheSameAccountsTakeNoMemory() {
         payEachMule(10);
         payEachMule(10);
-        long bytes = check.filterBytes();
+        long bytes = check.filters().bytes();
 
         IntStream.range(0, 5).forEach(_ -> payEachMule(10));
 
-        assertThat(check.filterBytes()).isEqualTo(bytes).isLessThan(SHARED_BYTES);
+        assertThat(check.filters().bytes()).isEqualTo(bytes).isLessThan(SHARED_BYTES);
     }
 
     @Test
@@ -152,14 +152,14 @@ class AgedFilterTest extends MuleStory {
 
     @Test
     void theFilterShrinksWhenARetentionForgets() {
-        long atFirst = check.filterBytes();
+        long atFirst = check.filters().bytes();
         payEachMule(10);
         long last = pay("A", "B").position();
 
         graph.save(new Event.Forgot(new Cutoff(last + 1, last, 0, 0, 0, 0, 0)));
         rest();
 
-        assertThat(check.filterBytes()).isEqualTo(atFirst);
+        assertThat(check.filters().bytes()).isEqualTo(atFirst);
     }
 
     @Test

@@ -27,7 +27,7 @@ class BehindASketchTest {
     private static final int KEY_BITS = 20;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8, KEY_BITS), 1);
-    private final MuleCheck check = graph.start(new MuleCheck(
+    private final MuleCheck check = graph.start(MuleChecks.alone(
             graph.keys(), graph.edges(), graph.facts(), () -> graph, LIMITS, Optional.empty(), Turns.UNCOUNTED));
     private int transfers;
 

@@ -32,7 +32,7 @@ class FilterRoomTest extends MuleStory {
         payMules(mules, each);
         flagMules(mules);
 
-        assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
+        assertThat(check.filters().bytes()).isLessThan(SHARED_BYTES);
         assertExact(mules, each);
     }
 
@@ -42,7 +42,7 @@ class FilterRoomTest extends MuleStory {
         flagMules(mules);
         payMules(mules, each);
 
-        assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
+        assertThat(check.filters().bytes()).isLessThan(SHARED_BYTES);
         assertExact(mules, each);
     }
 
@@ -52,7 +52,7 @@ class FilterRoomTest extends MuleStory {
         flagMules(1);
         payMules(1, 20_000);
 
-        assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
+        assertThat(check.filters().bytes()).isLessThan(SHARED_BYTES);
     }
 
     @Test
@@ -65,11 +65,11 @@ class FilterRoomTest extends MuleStory {
         graph.settle();
         keepIdleFiltersForLong();
         graph.settle();
-        long withOne = check.filterBytes();
+        long withOne = check.filters().bytes();
 
         for (var subject : late.reversed()) {
             assertThat(judge(subject)).isPresent();
-            assertThat(check.filterBytes()).isGreaterThan(withOne).isLessThan(withOne * 5 / 2);
+            assertThat(check.filters().bytes()).isGreaterThan(withOne).isLessThan(withOne * 5 / 2);
         }
     }
 
@@ -81,7 +81,7 @@ class FilterRoomTest extends MuleStory {
             pay("P" + i, "M0");
             if (i % 200 == 199) {
                 graph.announce();
-                assertThat(check.filterBytes()).isLessThan(SHARED_BYTES);
+                assertThat(check.filters().bytes()).isLessThan(SHARED_BYTES);
             }
         }
 
@@ -151,7 +151,7 @@ class FilterRoomTest extends MuleStory {
 
     private void startWith(Thresholds limits) {
         graph.stop(check);
-        check = graph.start(new MuleCheck(
+        check = graph.start(MuleChecks.alone(
                 graph.keys(), graph.edges(), graph.facts(), holdings, limits, Optional.empty(), Turns.UNCOUNTED));
     }
 

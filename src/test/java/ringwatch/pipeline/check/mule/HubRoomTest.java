@@ -34,7 +34,7 @@ class HubRoomTest extends MuleStory {
         flag("S1", Flag.MULE);
         graph.settle();
 
-        assertThat(check.filterBytes()).isGreaterThan(ROOM_FOR_THE_HUB);
+        assertThat(check.filters().bytes()).isGreaterThan(ROOM_FOR_THE_HUB);
         assertThat(edgesReadToClear("C")).isGreaterThan(MANY);
     }
 

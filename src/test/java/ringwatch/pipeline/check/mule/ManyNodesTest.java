@@ -84,7 +84,7 @@ class ManyNodesTest {
     private void startNodes() {
         for (int i = 0; i < NODES; i++) {
             var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));
-            var node = new MuleCheck(
+            var node = MuleChecks.alone(
                     graph.keys(), stores, stores, () -> graph, Thresholds.DEFAULT, files, Turns.UNCOUNTED);
             nodes.add(i < COPIES ? graph.start(node) : graph.startWithoutShards(node));
         }

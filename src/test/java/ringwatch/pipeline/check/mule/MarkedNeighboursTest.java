@@ -65,7 +65,7 @@ class MarkedNeighboursTest extends MuleStory {
         graph.stop(check);
         var files = Optional.of(new FilterFiles(disk, "cluster"));
         check = graph.restart(
-                new MuleCheck(graph.keys(), graph.edges(), graph.facts(), holdings, NO_ROOM, files, Turns.UNCOUNTED),
+                MuleChecks.alone(graph.keys(), graph.edges(), graph.facts(), holdings, NO_ROOM, files, Turns.UNCOUNTED),
                 List.of());
     }
 }

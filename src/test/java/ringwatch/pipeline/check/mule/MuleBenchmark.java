@@ -235,7 +235,7 @@ public final class MuleBenchmark {
                 factReads / checks,
                 rowsRead / checks,
                 bytes / checks,
-                check.filterBytes());
+                check.filters().bytes());
     }
 
     private void judgeFresh(long through, Histogram rounds) {
@@ -299,7 +299,7 @@ public final class MuleBenchmark {
     }
 
     private void start() {
-        check = graph.start(new MuleCheck(
+        check = graph.start(MuleChecks.alone(
                 graph.keys(),
                 stores,
                 stores,

@@ -75,7 +75,7 @@ class MuleCheckTest extends MuleStory {
         manyPay("M");
         var early = pay("A", "M0");
         graph.settle();
-        long withMule = check.filterBytes();
+        long withMule = check.filters().bytes();
 
         graph.save(new Event.Flagged(Name.of("M"), Flag.MULE, true));
         for (int i = 0; i < 5; i++) {
@@ -83,7 +83,7 @@ class MuleCheckTest extends MuleStory {
             graph.settle();
         }
 
-        assertThat(check.filterBytes()).isLessThan(withMule / 20);
+        assertThat(check.filters().bytes()).isLessThan(withMule / 20);
         assertThat(judge(pay("A", "M0"))).isEmpty();
         assertThat(judge(early).map(Evidence::accounts)).contains(names("M0", "M"));
     }

@@ -40,7 +40,8 @@ abstract class MuleStory {
 
     MuleCheck newCheck(Edges edges) {
         var files = Optional.of(new FilterFiles(new MemoryDisk(), "cluster"));
-        return new MuleCheck(graph.keys(), edges, graph.facts(), () -> holdings.get(), LIMITS, files, Turns.UNCOUNTED);
+        return MuleChecks.alone(
+                graph.keys(), edges, graph.facts(), () -> holdings.get(), LIMITS, files, Turns.UNCOUNTED);
     }
 
     void restart(MemoryDisk from, Thresholds limits, long heapBytes, IntSupplier format) {

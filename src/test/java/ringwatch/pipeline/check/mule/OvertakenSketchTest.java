@@ -20,7 +20,7 @@ final class OvertakenSketchTest extends MuleStory {
     @BeforeEach
     void start() {
         graph.stop(check);
-        check = graph.start(new MuleCheck(
+        check = graph.start(MuleChecks.alone(
                 graph.keys(), graph.edges(), graph.facts(), () -> graph, SLACK, Optional.empty(), Turns.UNCOUNTED));
         manyPay("HUB");
         graph.settle();

@@ -153,7 +153,7 @@ final class PreparationTest {
             graph.stop(check);
             var files = Optional.of(new FilterFiles(disk, "cluster"));
             check = graph.restart(
-                    new MuleCheck(
+                    MuleChecks.alone(
                             graph.keys(), graph.edges(), graph.facts(), () -> graph, LIMITS, files, Turns.UNCOUNTED),
                     List.of());
         }

@@ -19,11 +19,11 @@ class RepeatedFlagsTest extends MuleStory {
     @EnumSource(Flag.class)
     void aListThatIsSentAgainTakesNoMoreOfTheHeap(Flag flag) {
         send(flag, 1);
-        long once = check.filterBytes();
+        long once = check.filters().bytes();
 
         send(flag, 50);
 
-        assertThat(check.filterBytes()).isEqualTo(once);
+        assertThat(check.filters().bytes()).isEqualTo(once);
     }
 
     @ParameterizedTest
@@ -64,6 +64,6 @@ class RepeatedFlagsTest extends MuleStory {
         graph.stop(check);
         check = graph.start(newCheck(graph.edges()));
         graph.settle();
-        return check.filterBytes();
+        return check.filters().bytes();
     }
 }

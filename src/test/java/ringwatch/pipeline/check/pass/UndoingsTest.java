@@ -73,7 +73,7 @@ final class UndoingsTest {
     }
 
     private static Event outcome(long savedAt, PaymentOutcome.Kind kind, boolean undoes) {
-        return new Event.OutcomeTold(new PaymentOutcome(ID, savedAt, kind, "", 0, "", undoes, "bank", 1));
+        return new Event.OutcomeTold(new PaymentOutcome(ID, savedAt, kind, "", 0, "", undoes, "bank", 1, 0, 0, 0));
     }
 
     private static Event rejection(long savedAt) {

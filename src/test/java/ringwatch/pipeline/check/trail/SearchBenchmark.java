@@ -31,7 +31,7 @@ import ringwatch.pipeline.check.Timeline;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.lists.CacheLimits;
 import ringwatch.pipeline.check.lists.CachingNode;
-import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.mule.MuleChecks;
 import ringwatch.pipeline.check.mule.filter.FilterFiles;
 import ringwatch.pipeline.check.mule.filter.Filters;
 import ringwatch.pipeline.check.mule.filter.Thresholds;
@@ -90,7 +90,7 @@ public final class SearchBenchmark {
         var rules = Boolean.getBoolean("strict") ? Rules.DEFAULT : Graded.DEFAULTS;
         var countries = graph.meridian.events(Part.HIGH_RISK).map(event -> ((Event.HighRisk) event).country());
         var files = Optional.of(new FilterFiles(new FolderDisk(filterFolder), "benchmark"));
-        var mules = new MuleCheck(graph.keys, graph, facts, () -> graph, Thresholds.DEFAULT, files, Turns.UNCOUNTED);
+        var mules = MuleChecks.alone(graph.keys, graph, facts, () -> graph, Thresholds.DEFAULT, files, Turns.UNCOUNTED);
         this.graph = graph;
         this.lists = new CachingNode(graph.keys, CacheLimits.DEFAULT, new FolderDisk(filterFolder).memory());
         lists.roomBytes = CACHE_BYTES;

@@ -11,8 +11,6 @@ sealed interface Claim extends Question<Boolean> {
     /** The name whose shard knows. */
     Name subject();
 
-    boolean holdsIn(ReferenceData reference);
-
     /** The same at no position. */
     Claim timeless();
 
@@ -23,8 +21,7 @@ sealed interface Claim extends Question<Boolean> {
             return new Owned(subject, customer, 0);
         }
 
-        @Override
-        public boolean holdsIn(ReferenceData reference) {
+        boolean holdsIn(ReferenceData reference) {
             return customer.equals(reference.account(subject, Span.at(position)).customer());
         }
     }
@@ -37,8 +34,7 @@ sealed interface Claim extends Question<Boolean> {
             return new Held(subject, customer, 0);
         }
 
-        @Override
-        public boolean holdsIn(ReferenceData reference) {
+        boolean holdsIn(ReferenceData reference) {
             return reference.isHeldBy(subject, customer, position)
                     && !reference.exemption(subject, position).set();
         }
@@ -51,8 +47,7 @@ sealed interface Claim extends Question<Boolean> {
             return new NotExempt(subject, 0);
         }
 
-        @Override
-        public boolean holdsIn(ReferenceData reference) {
+        boolean holdsIn(ReferenceData reference) {
             return !reference.isExempt(subject, position);
         }
     }

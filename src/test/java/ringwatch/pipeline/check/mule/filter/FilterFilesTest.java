@@ -22,6 +22,7 @@ import ringwatch.base.wire.Sealed;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.mule.MuleChecks;
 import ringwatch.store.MemoryDisk;
 
 class FilterFilesTest {
@@ -173,7 +174,7 @@ class FilterFilesTest {
         sharedBytes = 6000;
         readsToRestart(disk, "ours", List.of());
 
-        assertThat(check.filterBytes()).isLessThan(sharedBytes);
+        assertThat(check.filters().bytes()).isLessThan(sharedBytes);
         assertThat(pathFrom("N7")).contains(List.of(Name.of("N7"), Name.of("M")));
     }
 
@@ -239,7 +240,8 @@ class FilterFilesTest {
     private MuleCheck newCheck(MemoryDisk from, String cluster) {
         var files = Optional.of(new FilterFiles(from, cluster));
         var limits = new Thresholds(100, 10_000, 200, 100, 64, 64, 0, 10, maxBytes, 2, 10, sharedBytes);
-        return new MuleCheck(graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files, Turns.UNCOUNTED);
+        return MuleChecks.alone(
+                graph.keys(), graph.edges(), graph.facts(), () -> graph, limits, files, Turns.UNCOUNTED);
     }
 
     private Optional<List<Name>> pathFrom(String payee) {

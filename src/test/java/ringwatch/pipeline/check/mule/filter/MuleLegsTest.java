@@ -16,6 +16,7 @@ import ringwatch.base.model.Transfer;
 import ringwatch.pipeline.check.OneProcessGraph;
 import ringwatch.pipeline.check.Turns;
 import ringwatch.pipeline.check.mule.MuleCheck;
+import ringwatch.pipeline.check.mule.MuleChecks;
 
 class MuleLegsTest {
     /** With so much slack the filter is never built anew, which would read the hub once more. */
@@ -26,7 +27,7 @@ class MuleLegsTest {
     private static final int PAYERS = 5_000;
 
     private final OneProcessGraph graph = new OneProcessGraph(new Keys(1, 8), 1);
-    private final MuleCheck check = graph.start(new MuleCheck(
+    private final MuleCheck check = graph.start(MuleChecks.alone(
             graph.keys(), graph.edges(), graph.facts(), () -> graph, LIMITS, Optional.empty(), Turns.UNCOUNTED));
     private int transfers;
 
