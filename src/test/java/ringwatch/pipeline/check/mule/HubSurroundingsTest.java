@@ -67,12 +67,12 @@ class HubSurroundingsTest extends MuleStory {
         flag("HUB", Flag.MULE);
         graph.settle();
         questionsForTheInnocent();
-        long flagged = check.filterBytes();
+        long flagged = check.filters().bytes();
 
         graph.save(new Event.Flagged(Name.of("HUB"), Flag.MULE, true));
         graph.announce();
 
-        assertThat(check.filterBytes()).isLessThan(flagged / 2);
+        assertThat(check.filters().bytes()).isLessThan(flagged / 2);
     }
 
     private void assertPath(String... accounts) {
