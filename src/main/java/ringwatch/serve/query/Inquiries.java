@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -59,6 +60,7 @@ public final class Inquiries {
     private final Router router;
     private final HeapAccount heap;
     private final AtomicInteger open = new AtomicInteger();
+    private final AtomicLong heldBytes = new AtomicLong();
 
     /** The router is the query loop's. */
     public Inquiries(Loop front, Ledger ledger, Outbox outbox, Router router, HeapAccount heap) {
@@ -144,7 +146,7 @@ public final class Inquiries {
         var result = new CompletableFuture<Read<T>>();
         // The timer must not keep a large answer alive once it has been given.
         var waiting = new AtomicReference<@Nullable CompletableFuture<Read<T>>>(result);
-        var memory = new QueryMemory(heap);
+        var memory = new QueryMemory(heap, heldBytes);
         Consumer<Read<T>> answer = read -> {
             var first = waiting.getAndSet(null);
             if (first != null) {

@@ -2,6 +2,7 @@ package ringwatch.serve.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import ringwatch.base.memory.HeapAccount;
 
@@ -11,7 +12,8 @@ class QueryMemoryTest {
     /** What the smallest node has beside full mule filters. */
     private final HeapAccount heap = new HeapAccount(96 * MIB);
 
-    private final QueryMemory query = new QueryMemory(heap);
+    private final AtomicLong heldByAll = new AtomicLong();
+    private final QueryMemory query = new QueryMemory(heap, heldByAll);
 
     @Test
     void aSearchMayPassOverMoreThanTheHeapHolds() {
@@ -22,6 +24,23 @@ class QueryMemoryTest {
         query.release();
 
         assertThat(heap.freeBytes()).isEqualTo(heap.bytes());
+    }
+
+    @Test
+    void thousandsOfQueriesLeaveRoomForTransfersAndForASmallOne() {
+        for (int i = 0; i < 2_000; i++) {
+            var _ = new QueryMemory(heap, heldByAll).tryHold(200 << 10);
+        }
+
+        assertThat(heap.freeBytes()).isGreaterThan(heap.bytes() / 5);
+        assertThat(query.tryHold(10 << 10)).isTrue();
+    }
+
+    @Test
+    void aSmallQueryRunsWhileTheAccountIsOverdrawn() {
+        var _ = heap.take(2 * heap.bytes());
+
+        assertThat(query.tryHold(200 << 10)).isTrue();
     }
 
     @Test
