@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A client that is short of time must not make more work for itself. */
@@ -54,7 +53,9 @@ class OwnStallTest {
             isStalled.join();
             second.request().response().end("{}").await();
             int behind = 4 * Lane.MOST_BETWEEN_READS;
-            Stream.generate(() -> TRANSFER).limit(behind - 1).forEach(client::submit);
+            for (int i = 1; i < behind; i++) {
+                var _ = client.submit(TRANSFER);
+            }
             long calledNanos = System.nanoTime();
             var last = client.submit(TRANSFER);
             goesOn.complete(null);

@@ -246,6 +246,23 @@ class FlaggedHubsTest {
     }
 
     @Test
+    void aHubsFlagWaitsForItsSurroundingsAndNoOtherFlagDoes() {
+        cluster.hosts.forEach(host -> host.answerNanos = Nanos.millis(1));
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of("HUB"), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(2));
+        cluster.clients.save(cluster.leader(), null, List.of(new Event.Flagged(Name.of("M"), Flag.MULE, false)));
+        cluster.runFor(ofSeconds(14));
+
+        assertThat(cluster.decide(cluster.leader(), transfer("S", "M")).reasons())
+                .contains(Reason.MULE);
+        assertThat(cluster.decide(cluster.leader(), transfer("S", "HUB")).reasons())
+                .doesNotContain(Reason.MULE);
+        cluster.runFor(ofSeconds(35));
+        assertThat(cluster.decide(cluster.leader(), transfer("S", "HUB")).reasons())
+                .contains(Reason.MULE);
+    }
+
+    @Test
     void aNodeThatMissedAFlagIsNotReadyBeforeItHasTheNeighbours() {
         cluster.awaitTrim();
         var away = cluster.followers().getFirst();

@@ -1,10 +1,10 @@
 package ringwatch.pipeline.check.mule;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -24,7 +24,13 @@ import ringwatch.cluster.mesh.Transport;
  */
 public final class ComingFlags {
     /** Then the flag is saved all the same, so that no slow node keeps a mule unflagged. */
-    public static final long MOST_WAIT_NANOS = Nanos.seconds(15);
+    private static final long USUAL_WAIT_NANOS = Nanos.seconds(15);
+
+    /** While this node still reads a hub's surroundings. Without them a full-size cluster decides a third less than its peak. */
+    public static final long MOST_WAIT_NANOS = Nanos.seconds(50);
+
+    /** For the other nodes, after this one has read those. */
+    private static final long GRACE_NANOS = Nanos.seconds(5);
 
     private static final long REPEAT_NANOS = Nanos.millis(500);
 
@@ -43,6 +49,7 @@ public final class ComingFlags {
         final long beganNanos;
         final Set<Integer> prepared = new HashSet<>();
         long askedNanos;
+        long patienceNanos = USUAL_WAIT_NANOS;
 
         Wait(Expect message, Runnable then, long beganNanos) {
             this.message = message;
@@ -60,7 +67,7 @@ public final class ComingFlags {
 
     // All that other nodes ask during one reading go into the next.
     private final Map<Asker, List<Event>> queued = new LinkedHashMap<>();
-    private final List<Asker> served = new ArrayList<>();
+    private final Map<Asker, List<Event>> served = new LinkedHashMap<>();
 
     /** It starts from the clock, so that an answer to an earlier process fits no request of this one. */
     private long lastNumber;
@@ -96,7 +103,11 @@ public final class ComingFlags {
     private void review(Wait wait) {
         // One that was away may have started anew.
         wait.prepared.removeIf(node -> !canCheck.test(node));
-        if (awaited(wait).isEmpty() || loop.nowNanos() - wait.beganNanos >= MOST_WAIT_NANOS) {
+        long waitedNanos = loop.nowNanos() - wait.beganNanos;
+        if (check.filters().isReadingAround(wait.message.events)) {
+            wait.patienceNanos = Math.clamp(waitedNanos + GRACE_NANOS, USUAL_WAIT_NANOS, MOST_WAIT_NANOS);
+        }
+        if (awaited(wait).isEmpty() || waitedNanos >= wait.patienceNanos) {
             waits.remove(wait.message.number);
             wait.then.run();
         } else if (loop.nowNanos() - wait.askedNanos >= REPEAT_NANOS) {
@@ -125,7 +136,7 @@ public final class ComingFlags {
 
     private void onExpect(int from, Expect message) {
         var asker = new Asker(from, message.number);
-        if (!served.contains(asker)) {
+        if (!served.containsKey(asker)) {
             queued.put(asker, message.events);
             serve();
         }
@@ -135,10 +146,17 @@ public final class ComingFlags {
         if ((served.isEmpty() && queued.isEmpty()) || check.isPreparing()) {
             return;
         }
-        served.forEach(asker -> mesh.send(asker.node, new Prepared(asker.number)));
-        served.clear();
-        served.addAll(queued.keySet());
-        check.prepare(queued.values().stream().flatMap(List::stream).toList());
-        queued.clear();
+        // A hub's surroundings hold up no other flag.
+        for (var asker : List.copyOf(served.keySet())) {
+            if (!check.filters().isReadingAround(Objects.requireNonNull(served.get(asker)))) {
+                served.remove(asker);
+                mesh.send(asker.node, new Prepared(asker.number));
+            }
+        }
+        if (!queued.isEmpty()) {
+            served.putAll(queued);
+            check.prepare(queued.values().stream().flatMap(List::stream).toList());
+            queued.clear();
+        }
     }
 }

@@ -2,6 +2,7 @@ package ringwatch.pipeline.check.mule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,8 +35,9 @@ class HubSurroundingsTest extends MuleStory {
 
     @Test
     void anInnocentCheckAsksNoMoreFromTheFlagOn() {
-        prepareFlag("HUB");
-        while (check.isPreparing()) {
+        List<Event> coming = List.of(new Event.Flagged(Name.of("HUB"), Flag.MULE, false));
+        check.prepare(coming);
+        while (check.isPreparing() || check.filters().isReadingAround(coming)) {
             assertThat(graph.background().runRound()).isTrue();
         }
         flag("HUB", Flag.MULE);

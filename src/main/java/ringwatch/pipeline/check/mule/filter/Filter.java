@@ -120,11 +120,6 @@ public final class Filter {
         return hasCaughtUp || (graph.isAwaited && isComplete());
     }
 
-    /** Whether a change that is about to be saved would still make checks wait, or dearer. */
-    boolean isPreparing() {
-        return graph.isPreparing() || legs.isReadingAround(expected::has);
-    }
-
     /** Whether it makes checks dearer, and is not merely stale. */
     boolean isDear() {
         return legs.haveOutgrownSketches() || legs.haveNeedlessHubs() || graph.overflow.lacksLinks;

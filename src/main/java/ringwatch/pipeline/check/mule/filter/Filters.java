@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.memory.HeapAccount;
 import ringwatch.base.model.Event;
@@ -306,7 +307,15 @@ public final class Filters {
     }
 
     public synchronized boolean isPreparing() {
-        return generations.following().anyMatch(Filter::isPreparing);
+        return generations.following().anyMatch(filter -> filter.graph.isPreparing());
+    }
+
+    /** Whether the events flag a hub whose surroundings are still being read. Saved now, they would make every check dearer until then. */
+    public synchronized boolean isReadingAround(List<Event> events) {
+        Predicate<Name> isFlagged = hub -> events.stream().anyMatch(event -> hub.equals(Filter.muleOf(event)));
+        return generations
+                .following()
+                .anyMatch(filter -> filter.graph.isAwaited && filter.legs.isReadingAround(isFlagged));
     }
 
     /** A node that starts was not prepared for the flags that it replays, and reads for those first. */
