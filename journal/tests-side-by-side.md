@@ -57,3 +57,41 @@ That code passed twice here, and then failed two tests on another machine. So we
 Running the classes on real nodes at several times their usual load taught us little. One failed, and only since it was starved for three minutes. Holding single threads up found more, in less time.
 [The strict tests](strict-tests.md#a-search-for-failures-by-chance) has what reading those classes found.
 With those changes a run of 4,992 tests passed in 1,453 s. The lane of time now ends last.
+
+## At 45 minutes
+
+On a slower host, with [the fault suite first](bugs/time/the-other-tests-starved-the-calm-run.md), a run of 5,214 tests took 45 minutes: 11 until the lanes began, and 33 for the simulator. We wanted 25.
+
+We took the simulator for dear as a whole, since six of its classes showed over 900 s. But those are times of waiting for a core. `FlaggedHubsTest` showed 761 s, and computes for 146.
+In the last ten minutes only two classes were still open. One case of `HardSearchesTest`, which we then ran alone, had not ended after 12 minutes of processor time.
+For each of a hub's 24,000 payments the oracle went through that hub's payments from the oldest on, and did so again for each length of ring.
+
+The figures are processor time in seconds, from one try each on a busy machine.
+
+| The oracle | That case | Two smaller ones |
+| --- | --- | --- |
+| Before | Over 700 | 63 and 71 |
+| It counts the latest payments first | 36 | 12 and 16 |
+| It also remembers the count for each pair of legs | 10 | 3 and 10 |
+
+Neither changes an answer, and the oracle has no part in what the nodes do, so each seed runs as before. `audit` uses the same code. The whole class took 320 s after the first step.
+
+| Other change | By itself |
+| --- | --- |
+| `HaltedMovesTest` starts at once, beside the log's other classes, and the model follows those. No more processes run at once than before | That part of the lane had taken 13.5 minutes, and should take about 10. In our one try it passed, and took 18: the log was done after 9.5, but the model shared its cores with other clusters, at a load of over 100 |
+| The exports go to the lane that ends first. They used to follow one of the two longest | Not timed. They take 3 minutes |
+| The nodes' classes are stored while the simulator starts, which so gets its code compiled before the cores are taken | Not timed. It should save under a minute |
+| The simulator runs 20 cases at once. A shell variable had hidden the number of cores, which made it 15 | Not timed |
+| The check of imported rows scans the log once for a chunk, and not for each row | 4 to 5% of the samples in two profiles |
+
+| What did not help | Figures |
+| --- | --- |
+| Looking for a slowdown since 0.4.0 | 68 cases of three classes took 220 s then and 230 now, and their processes 419 and 403. One try each, side by side |
+| Profiling the stories of overload | They are flat. The codecs have 6 to 8%, the oracle 5, the collector about 5 |
+| Loops for streams in the oracle's plain search | 35 s became 33, which is noise, so we took it back |
+| Mapping the archive of classes at its own address | A command took 1.3 to 1.5 s either way |
+| No huge pages for brief nodes | It saves about 0.6 s of a node's 5. But the tests of memory would measure other nodes than users run |
+
+**What stands in the way.** We expect about 35 minutes, by adding up the parts: we did not run the whole. The fault suite must have the machine to itself for most of the first 11.
+After it, about 25 minutes of work for 32 cores is left, and most of that is real nodes. A node takes 5 to 7 s of processor time to start, and a fifth of a core when idle, in which no method stands out. Ten clusters run at once.
+The end of a run now lists when each part began and how long it took.
