@@ -92,8 +92,8 @@ final class StoredFilter {
                 for (int from = 0; from < part.length; from += WORDS_AT_ONCE) {
                     var bytes = bufferFor(part, from);
                     bytes.asLongBuffer().put(part, from, bytes.capacity() / Long.BYTES);
-                    checksum.update(bytes.array());
-                    out.append(MemorySegment.ofArray(bytes.array()));
+                    out.append(MemorySegment.ofBuffer(bytes));
+                    checksum.update(bytes);
                 }
             }
             out.append(MemorySegment.ofBuffer(ByteBuffer.allocate(Long.BYTES).putLong(0, checksum.getValue())));
@@ -128,8 +128,8 @@ final class StoredFilter {
                     throw new IOException("The file ends too soon");
                 }
             }
-            checksum.update(bytes.array());
             bytes.flip().asLongBuffer().get(part, from, bytes.capacity() / Long.BYTES);
+            checksum.update(bytes);
         }
         return part;
     }

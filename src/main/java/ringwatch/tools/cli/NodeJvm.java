@@ -136,6 +136,13 @@ public final class NodeJvm {
                 // stays.
                 "-XX:-ClassUnloadingWithConcurrentMark",
                 "-XX:ReservedCodeCacheSize=512m",
+                // Smaller pieces take half as long to optimise, after a start and whenever a rare branch has thrown
+                // them
+                // away. See journal/compiling-in-smaller-pieces.md.
+                "-XX:InlineSmallCode=1000",
+                "-XX:FreqInlineSize=100",
+                // Branches are counted even while that compiler is behind, as it is all through the rehearsal.
+                "-XX:Tier3DelayOn=100000",
                 // A thread that one compiler started for the other would inherit its priority.
                 "-XX:-UseDynamicNumberOfCompilerThreads",
                 // Deleted edge files are freed by asking for a collection, which must not stop the node.
