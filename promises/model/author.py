@@ -137,7 +137,7 @@ class Author:
             return
         request = self._random.choice(waiting)
         who = self._random.choice((*ANALYSTS, *ADMINS, *ADMINS))
-        answer = Step(who, "approve", request.subject, self._paging(), {"of": request.step.verb})
+        answer = Step(who, "approve", request.step.on, self._paging(), {"of": request.step.verb})
         if self._chance(0.25):
             yield replace(answer, verb="decline")
             while self._chance(0.6):

@@ -90,7 +90,9 @@ def _has_had_its_effect(story: Story, turn: Turn) -> bool:
 
 
 def _late(turn: Turn) -> bool:
-    """A closing from an old page leaves later alerts open, and one with none may count as a resend."""
+    """A closing from an old page or a request leaves later alerts open, and one with none may count as a resend."""
+    if turn.request:
+        return (turn.subject, "verdict") in turn.changes()
     return turn.step.page != "fresh" and (turn.page.tick == BLIND or turn.answer.body["open_alert_count"] > 0)
 
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from . import standing
 from .steps import ADMINS, ANALYSTS, BANKS, CLOSINGS, FLAGS, ROOT, STAFF, sort_of
 from .story import Story, Turn, needs_second_name
+from .view import VERDICTS
 
 NEVER_WAITS = ("note", "report", "reject", "reject_all", "take", "confirm", "flag_mule", "unexempt", "distrust")
 
@@ -46,6 +47,8 @@ def _may_wait(story: Story, turn: Turn) -> bool:
     step = turn.step
     if turn.rules["second_approval_from"] is None or step.who in BANKS or step.verb in NEVER_WAITS:
         return False
+    if step.verb in ("false_alarm", "reopen") and not step.how.get("resolve"):
+        return turn.subject.startswith("@report")
     if step.verb == "release":
         return needs_second_name(turn.rules, story.payments[turn.subject])
     return (step.who, step.verb) != (ROOT, "outcome")
@@ -93,7 +96,12 @@ def _must_succeed(story: Story, turn: Turn) -> bool:
             return shows_all and view.has(subject, FLAGS[verb][0]) != FLAGS[verb][1]
         case "approve" | "decline" if turn.request:
             request = turn.request
-            entitled = step.who in (*ADMINS, ROOT) or request.step.verb in ("release", "unflag_mule", "exempt")
+            entitled = step.who in (*ADMINS, ROOT) or request.step.verb in (
+                "release",
+                "unflag_mule",
+                "exempt",
+                *VERDICTS,
+            )
             untouched = story.stirred == request.tick and request.page.tick == request.tick
             answerable = step.verb == "decline" or (untouched and step.who not in request.askers)
             return view.requests[request.id] == "waiting" and entitled and answerable

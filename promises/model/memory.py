@@ -12,7 +12,7 @@ def note_requests(story: Story, turn: Turn) -> None:
     asked = []
     if turn.answer.status == 202 and "approval" in turn.answer.body:
         asked = [(turn.answer.body["id"], turn.step, turn.subject)]
-    elif turn.answer.status == 202:
+    if turn.answer.status == 202 and "resolved" in turn.answer.body:
         for name, file in turn.after.transfers.items():
             step = Step(turn.step.who, "release", name)
             asked += [(r["id"], step, name) for r in file.get("requests", []) if r["approval"] == "waiting"]
@@ -130,9 +130,9 @@ def _pass_verdict(story: Story, turn: Turn) -> None:
         if report.kind != "report" or report.concerns[1] not in payees:
             continue
         surely = turn.subject in report.concerns and BLIND < report.tick < turn.page.tick
-        if turn.step.verb == "confirm":
+        if turn.deed.verb == "confirm":
             report.confirmed |= surely and report.state == "stands"
-        elif turn.step.verb == "reopen":
+        elif turn.deed.verb == "reopen":
             report.confirmed = False
             report.state = "unsure" if report.state == "ended" else report.state
         elif report.state != "ended":

@@ -28,6 +28,8 @@ def _loosened(story: Story, turn: Turn) -> Iterator[tuple[str, bool]]:
                 yield "releases a large transfer", False
         elif (what, value) in (("mule", None), ("exempt", True), ("trusted", True)):
             yield f"{'sets' if value else 'removes'} the flag {what}", what == "trusted"
+        elif what == "verdict" and name.startswith("@report") and _ends_reports(turn, name):
+            yield "ends reports, or their confirmation", False
         elif what in ("bank", "customer", "country") and (name, what) in before:
             yield f"drops or changes an account's {what}", True
         elif what == "outcomes" and turn.deed.who not in (*BANKS, ROOT) and not turn.by_itself(name):
@@ -38,6 +40,11 @@ def _loosened(story: Story, turn: Turn) -> Iterator[tuple[str, bool]]:
                 if _was_paid_before_the_return(story, turn):
                     continue
                 yield "pays a large transfer", True
+
+
+def _ends_reports(turn: Turn, case: str) -> bool:
+    was, now = (view.cases[case]["confirmed_through"] for view in (turn.before, turn.after))
+    return turn.deed.verb == "false_alarm" or bool(was and not now)
 
 
 def _was_paid_before_the_return(story: Story, turn: Turn) -> bool:

@@ -105,7 +105,8 @@ class Story:
         return step.on if sort_of(step.on) == "account" or exists != (step.verb == "pay") else None
 
     def request(self, step: Step) -> Request | None:
-        return next((r for r in reversed(self.requests) if (r.step.verb, r.subject) == (step.how["of"], step.on)), None)
+        wanted = (step.how["of"], step.on)
+        return next((r for r in reversed(self.requests) if (r.step.verb, r.step.on) == wanted), None)
 
     def waiting(self, view: View) -> list[Request]:
         return [request for request in self.requests if view.requests.get(request.id, "waiting") == "waiting"]
@@ -138,7 +139,7 @@ class Turn:
     @property
     def done(self) -> bool:
         """A closing is done even if some of its releases wait."""
-        return self.answer.status == 200 or (self.answer.status == 202 and bool(self.step.how.get("resolve")))
+        return self.answer.status == 200 or (self.answer.status == 202 and "action" in self.answer.body)
 
     def changes(self) -> dict[Fact, object]:
         before, after = self.before.facts(), self.after.facts()

@@ -96,9 +96,10 @@ async def look(client: Client, prefix: str, ids: dict[str, str], last: View, new
             answer = await client.call(ROOT, f"/v1/accounts/{prefix}{name}")
             accounts[name] = answer.body if answer.taken else {}
     requests = dict(last.requests)
+    has_changed = (transfers, accounts, cases) != (last.transfers, last.accounts, last.cases)
     for id, state in last.requests.items():
         # A request that is overtaken is in no feed.
-        if state == "waiting" and (news(id) or (transfers, accounts) != (last.transfers, last.accounts)):
+        if state == "waiting" and (news(id) or has_changed):
             requests[id] = (await client.call(ROOT, f"/v1/approvals/{id}")).body.get("approval", "forgotten")
     return View(transfers, accounts, cases, alerts, requests)
 

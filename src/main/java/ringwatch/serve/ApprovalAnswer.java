@@ -37,7 +37,7 @@ import ringwatch.serve.query.Read;
 public record ApprovalAnswer(
         Service service, Grant sender, Author author, boolean approves, Viewpoint view, Executor executor) {
     private static final int MAX_TRIES = 8;
-    private static final Fate FORGOTTEN = new Fate.Refused("the transfer has outlived the retention");
+    private static final Fate FORGOTTEN = new Fate.Refused("its transfer or case has outlived the retention");
 
     /** What came of it. */
     public sealed interface Fate {
@@ -94,11 +94,13 @@ public record ApprovalAnswer(
     }
 
     private CompletableFuture<Fate> weigh(ApprovalRequest request, int triesLeft, IfSound then) {
-        // One that is about a transfer or an account is part of that standing.
+        // One that is about a transfer, a case or an account is part of that standing.
         if (request.subject().isEmpty() && view.statedPosition() < request.position()) {
             return refused(request.signature().who() + " has asked for it anew since");
         }
         return switch (request.change()) {
+            case Event.Acted(var action)
+            when action.verb().isVerdict() -> judgeVerdict(request, action, triesLeft, then);
             case Event.Acted(var action) ->
                 action.flag()
                         .map(flag -> judgeFlag(request, flag, then))
@@ -127,6 +129,17 @@ public record ApprovalAnswer(
             return ResolutionRules.barToApproval(request, release, viewOn(request), standing)
                     .map(ApprovalAnswer::refused)
                     .orElseGet(() -> then.on(standing.precondition(release.verb())));
+        });
+    }
+
+    private CompletableFuture<Fate> judgeVerdict(ApprovalRequest request, Action verdict, int triesLeft, IfSound then) {
+        return after(service.casework().caseStanding(verdict.subject().toString()), standing -> {
+            if (standing.state().history().lastVerdictAt() > request.position()) {
+                return again(request, new Receipt.Outdated(), triesLeft);
+            }
+            return standing.barToApproval(request, verdict, viewOn(request))
+                    .map(ApprovalAnswer::refused)
+                    .orElseGet(() -> then.on(standing.precondition(verdict.verb())));
         });
     }
 
@@ -234,7 +247,7 @@ public record ApprovalAnswer(
             case APPROVED -> entry.endedBy() + " has approved it already";
             case DECLINED -> entry.endedBy() + " has declined it";
             case WITHDRAWN -> entry.endedBy() + " has withdrawn it";
-            case OVERTAKEN -> entry.endedBy() + " has released or rejected the transfer, or told its outcome, since";
+            case OVERTAKEN -> entry.endedBy() + " has resolved the transfer, told its outcome or judged the case since";
             case REVOKED, WAITING -> "the token that asked for it is no longer in force";
         };
     }
@@ -246,7 +259,7 @@ public record ApprovalAnswer(
                     case Read.Found<T>(T value) -> next.apply(value);
                     case Read.Unavailable<T>(String cause) ->
                         completedFuture(new Fate.Failed(new Receipt.Refused(cause)));
-                    case Read.Missing<T> _ -> throw new IllegalStateException("Nothing was found");
+                    case Read.Missing<T> _ -> completedFuture(FORGOTTEN);
                 },
                 executor);
     }

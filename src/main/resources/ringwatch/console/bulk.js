@@ -9,6 +9,7 @@ export const MAX_WHY_OF_MANY = 200;
 const MAX_TIMEOUTS_LISTED = 200;
 const MAX_NAMED = 20;
 const RESOLUTIONS_PER_CALL = 2000;
+const CLOSING_WAITS = " The case stays open until a second name has approved its closing.";
 
 /**
  * Why a release of all passes a transfer over, by the field that counts such.
@@ -85,18 +86,20 @@ export async function planAll(visit, file, action, closing) {
       /** @type {Record<string, number>} */
       const sums = {};
       let closes = closing;
+      let closed = "";
       for (let after = /** @type {string | null} */ ("0"); after !== null; ) {
         /** @type {Record<string, number> & { next: string | null }} */
         const page = await (closes
           ? json(pathOf("case", file.id, "actions"), { ...body, ...closes(), resolve: true })
           : json(pathOf("case", file.id, "transfers", { after }), body));
+        if (closes)
+          closed = page.approval ? CLOSING_WAITS : page.open_alert_count ? STAYS_OPEN : " The case is closed.";
         closes = undefined;
-        sums.open_alert_count ??= page.open_alert_count ?? 0;
         report(page.resolved ?? 0);
         for (const name of Object.keys(SPARED)) sums[name] = (sums[name] ?? 0) + (page[name] ?? 0);
         after = page.next;
       }
-      return () => stillWaiting(sums) + (closing ? (sums.open_alert_count ? STAYS_OPEN : " The case is closed.") : "");
+      return () => stillWaiting(sums) + closed;
     },
   };
 }

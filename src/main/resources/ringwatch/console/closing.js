@@ -3,9 +3,11 @@ import { act, askWhy } from "./act.js";
 import { messageOf } from "./api.js";
 import { MAX_WHY_OF_MANY, planAll, workOf } from "./bulk.js";
 import { button, el } from "./dom.js";
-import { remarks, saidIn } from "./remarks.js";
+import { briefOnCase } from "./remarks.js";
 
 const ABOUT = "Closes the case. It is listed as Unresolved while any of its transfers waits.";
+const ENDS_REPORTS =
+  "The case's reports, confirmed ones too, then no longer stop payments to the payee. Under second approvals, the closing waits for a second name.";
 
 /**
  * @param {Visit} visit
@@ -48,12 +50,10 @@ export function closeButton(visit, file, alert, action) {
       }
     };
     const details = [
-      remarks(saidIn(file)),
+      ...briefOnCase(file),
       el("label", "option", resolves, `${verb === "reject" ? "Reject" : "Release"} its waiting transfers too`),
       stake,
-      action === "false_alarm" &&
-        ["report", "reported"].includes(alert.kind) &&
-        el("p", "notice", "The case's reports, confirmed ones too, then no longer stop payments to the payee."),
+      action === "false_alarm" && ["report", "reported"].includes(alert.kind) && el("p", "notice", ENDS_REPORTS),
       action === "confirm" &&
         !["mule", "near_mule", "from_mule"].includes(alert.kind) &&
         el("label", "option", "Flag as a mule", mule),

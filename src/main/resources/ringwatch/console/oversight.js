@@ -3,7 +3,7 @@ import { askWhy } from "./act.js";
 import { call, json, messageOf } from "./api.js";
 import { changesBefore, describe, originsOf, presentOf, ROWS } from "./changes.js";
 import { button, card, el, heading, hrefWith, table, toast } from "./dom.js";
-import { briefOn, remarks, saidIn } from "./remarks.js";
+import { briefOn, briefOnCase } from "./remarks.js";
 import { RULE_TITLES } from "./settings.js";
 import { age, count, time } from "./show.js";
 import { renamed } from "./words.js";
@@ -83,7 +83,9 @@ async function ask(id, title, visit) {
     describe(request, await presentOf([request], visit.me)),
     ...(standing && "objections" in standing
       ? [el("p", "id", `From ${standing.payer} to ${standing.payee}`), ...briefOn(standing)]
-      : [standing && remarks(saidIn(standing))]),
+      : standing
+        ? briefOnCase(standing)
+        : []),
   ];
   const isDeclinedRelease = title === "Decline" && request.what.action === "release";
   const about = isDeclinedRelease

@@ -27,6 +27,8 @@ export const DONE = {
   ask_release: "asked to release the transfer",
   ask_unflag_mule: "asked to remove the mule flag",
   ask_exempt: "asked to exempt it",
+  ask_false_alarm: "asked to close it as a false alarm",
+  ask_reopen: "asked to reopen the case",
   ask_trust: "asked to trust it",
   ask_outcome: "asked to record an outcome",
 };
@@ -40,7 +42,8 @@ function asActions({ position, at, who, kind, what, approval, ended_by = "", end
   const wish =
     what.action ??
     (kind === "outcome" ? kind : what.remove ? "unflag_mule" : what.flag === "trusted" ? "trust" : "exempt");
-  const on = what.transfer ? { transfer: `${what.transfer}` } : { account: `${what.account ?? what.subject}` };
+  const target = ["transfer", "case"].find((each) => what[each]) ?? "account";
+  const on = { [target]: `${what[target] ?? what.subject}` };
   const end = { declined: "decline", withdrawn: "withdraw", revoked: "lapse" }[approval];
   return [
     { position, at, by: who, action: `ask_${wish}`, why: `${what.why ?? ""}`, counts: true, ...on },
@@ -142,6 +145,15 @@ export const changesSince = (reads, transfer) =>
   [...new Set(reads.flatMap((read) => [...read.flag_changes, ...read.evidence_changes]))].map((text) =>
     el("p", "notice said", `${text} ${transfer} was made.`),
   );
+
+/**
+ * A case's whole standing but for its alerts, or an account's.
+ * @param {Said & Partial<ChangedSince>} file
+ */
+export const briefOnCase = (file) => [
+  ...(file.flag_changes ?? []).map((text) => el("p", "notice said", `${text} the case's first transfer was made.`)),
+  remarks(saidIn(file)),
+];
 
 /**
  * A link for each of a transfer's alerts: to its case, or else to the transfer's page, which shows it.

@@ -151,6 +151,7 @@ interface CaseState {
 }
 
 interface CaseFile extends CaseState, Said {
+  flag_changes?: string[];
   closed_through: number;
   confirmed_through: number;
   read_at: number;

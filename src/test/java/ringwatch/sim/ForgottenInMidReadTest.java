@@ -33,7 +33,7 @@ class ForgottenInMidReadTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void soIsAPageOfStrongAlerts(long seed) {
-        assertWholeOrMissed(seed, node -> node.casework().strongAlerts(Results.BEFORE_FIRST, 100));
+        assertWholeOrMissed(seed, node -> node.casework().byBank().strongAlerts(Results.BEFORE_FIRST, 100));
     }
 
     @ParameterizedTest

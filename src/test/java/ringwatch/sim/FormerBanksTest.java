@@ -13,8 +13,8 @@ import ringwatch.base.model.Grant;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Rules;
+import ringwatch.cluster.ledger.BankNotes;
 import ringwatch.serve.ApprovalAnswer;
-import ringwatch.serve.casework.FormerBanks;
 import ringwatch.serve.casework.History;
 
 /** The banks whose prefixes a search tries. */
@@ -27,14 +27,14 @@ class FormerBanksTest {
     @Test
     void aBankIsTriedBeforeAndAfterItsLastTokenIsRevoked() {
         assertThat(banksAfter(GRANTED)).containsExactly("north");
-        assertThat(banksAfter(REVOKED, FormerBanks.note("north", "admin", 1))).containsExactly("north");
+        assertThat(banksAfter(REVOKED, BankNotes.of("north", "admin", 1))).containsExactly("north");
     }
 
     @Test
     void aBankCostsOneNoteHoweverManyTokensItHasHad() {
-        var notes = IntStream.range(0, 3000).mapToObj(i -> FormerBanks.note("bank" + i % 2, "admin", i));
+        var notes = IntStream.range(0, 3000).mapToObj(i -> BankNotes.of("bank" + i % 2, "admin", i));
         assertThat(banksAfter(notes.toArray(Event[]::new))).containsExactly("bank0", "bank1");
-        assertThat(banksAfter(FormerBanks.note("north", "admin", 1))).containsExactly("bank0", "bank1", "north");
+        assertThat(banksAfter(BankNotes.of("north", "admin", 1))).containsExactly("bank0", "bank1", "north");
 
         List<History> read = cluster.ask(service -> service.casework()
                 .histories(List.of(new Precondition.Thing.Actions(Action.Target.ACCOUNT, Name.of("former banks")))));
@@ -66,7 +66,7 @@ class FormerBanksTest {
         var old = SimulatedCluster.inFormat(6, 1);
         var staff = new Staff(old);
         var eve = staff.hire("eve", Grant.Role.ADMIN);
-        staff.save(guardingAdmin(staff), GRANTED, FormerBanks.note("north", "ada", 1));
+        staff.save(guardingAdmin(staff), GRANTED, BankNotes.of("north", "ada", 1));
         assertThat(staff.answer(eve, staff.waiting().getFirst(), false))
                 .isInstanceOf(ApprovalAnswer.Fate.Counted.class);
 

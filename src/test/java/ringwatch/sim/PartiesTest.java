@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Alert;
 import ringwatch.base.model.Effect;
@@ -193,7 +192,6 @@ class PartiesTest {
     }
 
     @Test
-    @KnownBug(value = "One analyst's false alarm ends an account's reports", failsWith = "after one name's false alarm")
     void underSecondApprovalsOneNameEndsNoReport() {
         var cluster = SimulatedCluster.withSeed(1);
         var staff = new Staff(cluster);

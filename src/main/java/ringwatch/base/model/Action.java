@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param overruled the objections that a release was made against, as a clause. Empty if there were none
  * @param amountMinor that of the transfer which a release or rejection is for. 0 before format 4
  * @param approvedBy the second name, or empty if it needed none
- * @param objections those that {@code overruled} tells of
+ * @param objections those that {@code overruled} tells of, or the confirmation that a reopening undoes
  * @param report of a report of fraud. One from before format 6 has none, and bears on no check
  */
 public record Action(
@@ -123,6 +123,10 @@ public record Action(
             return this == CONFIRM || this == FALSE_ALARM;
         }
 
+        public boolean isVerdict() {
+            return closesCase() || this == REOPEN;
+        }
+
         public boolean resolvesTransfer() {
             return this == RELEASE || this == REJECT;
         }
@@ -176,6 +180,11 @@ public record Action(
             draft.report = against;
             draft.opened = raised;
         });
+    }
+
+    /** Whether it is on a case whose verdicts decide which reports stop payments. */
+    public boolean judgesReports() {
+        return target == Target.CASE && Reason.CaseKind.REPORT.has(subject.toString());
     }
 
     /** Actions outlive any retention, and an alert's evidence must not. */

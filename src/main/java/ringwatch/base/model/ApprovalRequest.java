@@ -41,7 +41,7 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
         return change.event() instanceof Event.OutcomeTold(var outcome) ? Optional.of(outcome) : Optional.empty();
     }
 
-    /** The transfer or account that it is about, if any. */
+    /** The transfer, case or account that it is about, if any. */
     public Optional<Precondition.Thing.Actions> subject() {
         var event = change.event();
         if (event instanceof Event.Acted(var action)) {
@@ -54,10 +54,10 @@ public record ApprovalRequest(String id, long position, long alertsThrough, Sign
                 : Optional.empty();
     }
 
-    /** The lowest that may approve it. That is an admin, but for a release, the removal of a mule flag and an account's exemption. */
+    /** The lowest that may approve it. That is an admin, but for a release, a verdict, the removal of a mule flag and an account's exemption. */
     public Grant.Role role() {
-        var what = change instanceof Event.Acted(var action) && action.verb() != Action.Verb.RELEASE
-                ? action.flag().orElse(null)
+        var what = change instanceof Event.Acted(var action) && action.flag().isPresent()
+                ? action.flag().get()
                 : change;
         boolean isCasework = what instanceof Event.Acted
                 || (what instanceof Event.Flagged(var _, var flag, boolean _)

@@ -60,6 +60,10 @@ public enum Reason {
             return name().toLowerCase(Locale.ROOT);
         }
 
+        public boolean has(String caseId) {
+            return caseId.startsWith(idPrefix);
+        }
+
         String idPrefix() {
             return idPrefix;
         }

@@ -46,7 +46,7 @@ public final class Approvals {
         WAITING,
         APPROVED,
         DECLINED,
-        /** Its transfer was released or rejected in another way. */
+        /** Its transfer was released or rejected in another way, or its case has had another verdict. */
         OVERTAKEN,
         /** The token that asked for it was revoked or rotated, or has expired. */
         REVOKED,
@@ -297,6 +297,13 @@ public final class Approvals {
             case Event.Acted(var action)
             when action.verb().resolvesTransfer() ->
                 endAll(releasesOf(action.transferPosition()), Status.OVERTAKEN, action.by(), position);
+            case Event.Acted(var action)
+            when action.verb().isVerdict() ->
+                endAll(
+                        waiting(new RequestList.Key.Subject(new Thing.Actions(action.target(), action.subject()))),
+                        Status.OVERTAKEN,
+                        action.by(),
+                        position);
             case Event.OutcomeTold(var outcome)
             when LogRule.OUTCOMES_END_REQUESTS.holdsIn(format) ->
                 endAll(
@@ -454,10 +461,10 @@ public final class Approvals {
         };
     }
 
-    /** A release whose author has seen its first request is no late copy of that. */
+    /** A release or a verdict whose author has seen its first request is no late copy of that. */
     private boolean isAskedAnew(ApprovalRequest request) {
         return request.change() instanceof Event.Acted(var action)
-                && action.verb() == Action.Verb.RELEASE
+                && action.target() != Action.Target.ACCOUNT
                 && find(request.id())
                         .filter(first -> first.request.position() <= action.seen())
                         .isPresent();

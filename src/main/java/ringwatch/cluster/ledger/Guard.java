@@ -36,7 +36,7 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Th
         BELOW_THE_AMOUNT,
         /** A bank answers for its own payments. Nodes take them from no admin but the {@code submitters}. */
         OWN_PAYMENT,
-        /** To reject a payment, and to work and close a case, is one analyst's job. It pays nothing that waits. */
+        /** To reject a payment, and to work and close a case, is one analyst's job. It pays nothing that waits, and ends no report. */
         CASEWORK,
         /** So that nobody is locked out, the token of the cluster's folder can make an admin or a bank, and do what they could. */
         FOLDER
@@ -90,7 +90,8 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Th
     }
 
     private Need needOf(Event.Acted acted) {
-        // But for the verb and the amount, these say who did it, why, to what, and what she had seen.
+        // But for the verb, the amount and what it overrules, these say who did it, why, to what, and what she had
+        // seen.
         return switch (acted.action()) {
             case Action(
                     var _,
@@ -106,16 +107,22 @@ record Guard(int format, Rules rules, Retention retention, Grants grants, Set<Th
                     var _,
                     long amountMinor,
                     var _,
-                    var _,
+                    var overruled,
                     var _) ->
                 switch (verb) {
                     case RELEASE -> unless(!rules.needsApprovalToRelease(amountMinor), OneName.BELOW_THE_AMOUNT, acted);
                     case UNFLAG_MULE, EXEMPT, TRUST -> second(acted);
-                    case NOTE, REOPEN, OPEN_CASE, REPORT, DECLINE, WITHDRAW, FLAG_MULE, UNEXEMPT, DISTRUST ->
-                        OneName.TIGHTENS;
-                    case TAKE, PUT_BACK, CONFIRM, FALSE_ALARM, REJECT -> OneName.CASEWORK;
+                    case FALSE_ALARM -> unless(!guardsReports(acted), OneName.CASEWORK, acted);
+                    // One bank's report stops payments only while it is confirmed.
+                    case REOPEN -> unless(overruled.isEmpty() || !guardsReports(acted), OneName.CASEWORK, acted);
+                    case NOTE, OPEN_CASE, REPORT, DECLINE, WITHDRAW, FLAG_MULE, UNEXEMPT, DISTRUST -> OneName.TIGHTENS;
+                    case TAKE, PUT_BACK, CONFIRM, REJECT -> OneName.CASEWORK;
                 };
         };
+    }
+
+    private boolean guardsReports(Event.Acted acted) {
+        return LogRule.GUARDS_REPORTS.holdsIn(format) && acted.action().judgesReports();
     }
 
     /** A node has worked out from the other fields whether it undoes or pays its transfer. */

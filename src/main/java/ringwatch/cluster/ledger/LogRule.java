@@ -37,10 +37,12 @@ enum LogRule {
     BOUNDS_REQUESTS_IN_BYTES(7),
     /** A file's dialect is charged once for all that share it, and the oldest files make room for new ones. */
     FORGETS_OLDEST_FILES(7),
-    /** What is said of a transfer or an account counts as a change of all cases that have it, and a report as one of its payee. */
+    /** What is said of a transfer or an account counts as a change of all cases that have it, as does a flag that protects, and a report as one of its payee. */
     REMARKS_ARE_WRITTEN(7),
     /** A request for an outcome stores no effect, and ends once that outcome is saved. No outcome of the folder's token waits. */
     OUTCOMES_WAIT_AS_ASKED(7),
+    /** A verdict after which reports stop no payments waits for a second name. */
+    GUARDS_REPORTS(7),
     /** A bank's token that expires leaves a note of its bank. */
     NOTES_FORMER_BANKS(7),
     /** There are only so many tokens, and only so many mules that banks have flagged. */

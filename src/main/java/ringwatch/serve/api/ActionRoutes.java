@@ -79,10 +79,7 @@ record ActionRoutes(Service service, FormerNames names, Actions actions, ChangeV
                             : actions.act(call, attempt, standing.state().history())
                                     .thenCompose(effect -> effect.isEmpty()
                                             ? tryOnCase(call, wish, failures + 1)
-                                            : Reply.ok(view(
-                                                            call,
-                                                            effect.entries().getFirst(),
-                                                            wish.seen))
+                                            : effect.reply(views, entry -> view(call, entry, wish.seen))
                                                     .now());
                 });
     }
@@ -96,10 +93,11 @@ record ActionRoutes(Service service, FormerNames names, Actions actions, ChangeV
             throw Actions.refusal("the transfer " + transfer + " has been reported since");
         });
         // Who works on a case lets no money go, so a row of a queue shows enough for that.
-        boolean isVerdict = action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
         Actions.refuseIfMissed(
                 seen.showingAll().of(call),
-                isVerdict ? standing.bearings(action.verb()) : standing.state().bearings(),
+                action.verb().isVerdict()
+                        ? standing.bearings(action.verb())
+                        : standing.state().bearings(),
                 action.verb());
         Actions.refuse(history.unseenChange(action, seen.changesThrough(call)));
         Actions.refuse(history.clashOf(action));
@@ -108,7 +106,7 @@ record ActionRoutes(Service service, FormerNames names, Actions actions, ChangeV
                 throw Actions.refusal("it could be a late one, and " + undone.asCause() + Viewpoint.ADVICE);
             });
         }
-        return new Actions.Attempt(action, standing.precondition(action.verb()));
+        return new Actions.Attempt(standing.asRecorded(action), standing.precondition(action.verb()));
     }
 
     /** A closing that names no last alert means all so far, but its resend means what the first copy meant. So does one that was cut short. */
@@ -145,6 +143,13 @@ record ActionRoutes(Service service, FormerNames names, Actions actions, ChangeV
             return actions.save(call, steps).thenCompose(effect -> {
                 if (effect.isEmpty() && !steps.isEmpty()) {
                     return tryOnCase(call, wish, failures + 1);
+                }
+                var request = effect.requests().stream()
+                        .filter(each -> each.subject().orElseThrow().target() == Action.Target.CASE)
+                        .findFirst();
+                if (request.isPresent()) {
+                    return page.finish(effect, together == all.size(), views.request(request.get()))
+                            .thenApply(answer -> answer.withStatus(202));
                 }
                 var entry = original.orElseGet(() -> effect.entries().getFirst());
                 var rest = closedAs(call, entry, seen)

@@ -64,10 +64,17 @@ record BulkPreview(Service service, Currency currency) {
         }
     }
 
+    /** What is still being checked now stays so for this view, so that nothing is paid which it lists as spared. */
     CompletionStage<Reply> ofCase(Call call) {
+        return call.read(service.casework().checkedThrough(), through -> through)
+                .thenCompose(through -> ofCase(call, through));
+    }
+
+    private CompletionStage<Reply> ofCase(Call call, long checkedThrough) {
         var id = call.parameter("id");
         var verb = Choices.one("action", call.query("action"), List.of(Action.Verb.RELEASE, Action.Verb.REJECT));
         var earlier = Seen.parse(call, call.query("seen"))
+                .checkedUpTo(checkedThrough)
                 .upTo(CaseRoutes.number("alerts_through", call.query("alerts_through"), Seen.UNSTATED));
         long through = earlier.alerts();
         call.reserve((long) ALERTS_PER_PAGE * CaseRoutes.BYTES_PER_ALERT);
@@ -81,7 +88,7 @@ record BulkPreview(Service service, Currency currency) {
                             .map(each -> each.transfer().id())
                             .distinct();
                     var sum = new Page();
-                    return eachStanding(call, ids.toList(), each -> {
+                    return eachStanding(call, ids.toList(), earlier.checkedThrough(), each -> {
                                 if (each.file().isWaiting()
                                         && positions.contains(each.file().position())) {
                                     sum.add(each, item(each.file(), sparedFor(id, verb, call, each)));
@@ -93,7 +100,7 @@ record BulkPreview(Service service, Currency currency) {
                                 sum.view(id, new ChangeViews(currency)).write(json);
                                 var seen = earlier.isStated()
                                         ? earlier
-                                        : Seen.of(file.read()).upTo(through);
+                                        : Seen.of(file.read()).upTo(through).checkedUpTo(checkedThrough);
                                 (file.goesOnBelow(through)
                                                 ? seen.showingAlso(
                                                         sum.warnings.stream().mapToLong(each -> each))
@@ -112,14 +119,15 @@ record BulkPreview(Service service, Currency currency) {
                 });
     }
 
-    private CompletionStage<Boolean> eachStanding(Call call, List<Name> ids, Consumer<Standing> take) {
+    private CompletionStage<Boolean> eachStanding(
+            Call call, List<Name> ids, long checkedThrough, Consumer<Standing> take) {
         return ids.isEmpty()
                 ? CompletableFuture.completedFuture(true)
-                : call.read(service.casework().standings(ids, List.of(call.parameter("id"))), found -> {
+                : call.read(service.casework().standings(ids, List.of(call.parameter("id")), checkedThrough), found -> {
                             found.forEach(take);
                             return Standing.unread(ids, found);
                         })
-                        .thenCompose(unread -> eachStanding(call, unread, take));
+                        .thenCompose(unread -> eachStanding(call, unread, checkedThrough, take));
     }
 
     private Json.Members item(TransferFile file, @Nullable String spared) {

@@ -116,7 +116,9 @@ final class BulkResolution {
         resolved += (int) effect.entries().stream()
                 .filter(entry -> entry.counts() && entry.action().verb() == verb)
                 .count();
-        requested += effect.requests().size();
+        requested += (int) effect.requests().stream()
+                .filter(each -> each.subject().orElseThrow().target() == Action.Target.TRANSFER)
+                .count();
     }
 
     /** For a call that goes on to judge them all again, and then finds its own requests waiting. */
@@ -156,7 +158,7 @@ final class BulkResolution {
     private record Judged(List<Actions.Attempt> attempts, List<Name> unread) {}
 
     private CompletionStage<Judged> judge(List<Name> ids, Set<Long> positions) {
-        return call.read(service.casework().standings(ids, cases), found -> found)
+        return call.read(service.casework().standings(ids, cases, seen.checkedThrough()), found -> found)
                 .thenCompose(standings -> {
                     var attempts = standings.stream()
                             .filter(standing ->

@@ -189,6 +189,23 @@ record CaseViews(Service service, Currency currency) {
         });
     }
 
+    /** All that someone should see before a verdict, but for the alerts. Nothing if a retention has forgotten the case. */
+    CompletionStage<Optional<Json.Members>> standingOfCase(Call call, Name id) {
+        return call.read(
+                service.casework().caseStandingIfAny(id.toString()),
+                found -> found.map(standing -> json -> {
+                    state(standing.state()).write(json);
+                    said(standing.state(), standing.around()).write(json);
+                }));
+    }
+
+    private Json.Members said(CaseState state, Warnings around) {
+        return json -> {
+            Json.objects(json, "actions", state.history().entries(), CaseViews::action);
+            related(around, around.requests()).write(json);
+        };
+    }
+
     /** A transfer, with all that someone should see before releasing or rejecting it. */
     private Json.Members standing(Call call, Standing standing, WithdrawnEvidence withdrawn) {
         return json -> {
@@ -267,7 +284,6 @@ record CaseViews(Service service, Currency currency) {
     }
 
     Json.Members caseFile(Call call, CaseFile file, CaseStanding standing) {
-        var around = standing.around();
         return json -> {
             state(file.state()).write(json);
             mark(call, Seen.of(file.read()).showingOnly(standing.remarks())).write(json);
@@ -279,8 +295,7 @@ record CaseViews(Service service, Currency currency) {
                             .map(entry -> entry.action().alertsThrough())
                             .orElse(0L));
             json.writeNumberProperty("closed_through", file.state().closedThrough());
-            Json.objects(json, "actions", file.state().history().entries(), CaseViews::action);
-            related(around, around.requests()).write(json);
+            said(file.state(), standing.around()).write(json);
             Json.objects(json, "alerts", file.exhibits(), this::exhibit);
             json.writeStringProperty("next", file.next() == 0 ? null : Long.toString(file.next()));
         };

@@ -4,7 +4,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import ringwatch.base.input.BadInput;
-import ringwatch.base.model.Action;
 import ringwatch.base.model.Conflict;
 import ringwatch.base.model.Event;
 import ringwatch.cluster.ledger.Approvals;
@@ -69,15 +68,17 @@ record OversightRoutes(Service service, ChangeViews views, Paging positions) {
                                 })));
     }
 
-    /** That of the transfer or account which a waiting request is about. */
+    /** That of the transfer, case or account which a waiting request is about. */
     private CompletionStage<Optional<Json.Members>> standingBehind(Call call, Approvals.Entry entry) {
         var files = new CaseViews(service, views.currency());
         return entry.request()
                 .subject()
                 .filter(_ -> entry.status() == Approvals.Status.WAITING)
-                .map(on -> on.target() == Action.Target.TRANSFER
-                        ? files.standingOf(call, on.subject())
-                        : files.standingOfAccount(call, on.subject()).thenApply(Optional::of))
+                .map(on -> switch (on.target()) {
+                    case TRANSFER -> files.standingOf(call, on.subject());
+                    case CASE -> files.standingOfCase(call, on.subject());
+                    case ACCOUNT -> files.standingOfAccount(call, on.subject()).thenApply(Optional::of);
+                })
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
     }
 

@@ -26,6 +26,10 @@ record Reply(int status, String contentType, byte[] body, Map<String, String> he
         return new Reply(status, contentType, body, all);
     }
 
+    Reply withStatus(int other) {
+        return new Reply(other, contentType, body, headers);
+    }
+
     /** For a handler that has nothing to wait for. */
     CompletionStage<Reply> now() {
         return CompletableFuture.completedFuture(this);

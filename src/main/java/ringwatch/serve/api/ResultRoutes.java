@@ -23,7 +23,8 @@ record ResultRoutes(Service service, Results results, Paging rows, Paging alerts
         if (strength != null && !strength.equals("strong")) {
             throw new BadInput("strength", strength, "strong, or none for all alerts");
         }
-        return alerts.<Alert>of(strength == null ? results::alerts : service.casework()::strongAlerts, Views::alert)
+        return alerts.<Alert>of(
+                        strength == null ? results::alerts : service.casework().byBank()::strongAlerts, Views::alert)
                 .handle(call);
     }
 

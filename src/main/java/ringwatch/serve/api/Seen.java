@@ -118,6 +118,10 @@ record Seen(
         return new Seen(position, Math.min(alerts, alert), checkedThrough, lastOwn, shown);
     }
 
+    Seen checkedUpTo(long last) {
+        return new Seen(position, alerts, Math.min(checkedThrough, last), lastOwn, shown);
+    }
+
     /** Of a page that has only some of the remarks in the standings that it may be used for. */
     Seen showingOnly(LongStream remarks) {
         var newest = remarks.filter(each -> each <= position)

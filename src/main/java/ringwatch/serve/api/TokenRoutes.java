@@ -15,10 +15,10 @@ import ringwatch.base.model.ApprovalRequest;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Grant;
 import ringwatch.base.model.Signature;
+import ringwatch.cluster.ledger.BankNotes;
 import ringwatch.pipeline.ingest.Amendment;
 import ringwatch.pipeline.ingest.Receipt;
 import ringwatch.serve.Service;
-import ringwatch.serve.casework.FormerBanks;
 
 /** Creates, lists, enables and revokes tokens. Tokens of one name share an id space, so a bank can change its token. */
 record TokenRoutes(Service service, ChangeViews views, Spread spread) {
@@ -46,13 +46,10 @@ record TokenRoutes(Service service, ChangeViews views, Spread spread) {
                         .reply());
     }
 
-    /** A bank stays known when its token has expired. That is noted only once the token is in force, so that a request makes no bank. */
+    /** A bank stays known when its token has expired. From format 7 on the ledger sees to that. A request makes no bank. */
     static CompletionStage<Long> noteIfItExpires(Service service, Call call, Grant grant) {
-        return grant.role() == Grant.Role.BANK && grant.expiresMicros() != 0
-                ? save(
-                        service,
-                        call,
-                        FormerBanks.note(grant.name(), call.caller().name(), service.nowMicros()))
+        return grant.role() == Grant.Role.BANK && grant.expiresMicros() != 0 && service.format() < 7
+                ? save(service, call, BankNotes.of(grant.name(), call.caller().name(), service.nowMicros()))
                 : CompletableFuture.completedFuture(0L);
     }
 
@@ -115,7 +112,7 @@ record TokenRoutes(Service service, ChangeViews views, Spread spread) {
 
     private CompletionStage<Reply> revoke(Call call, Grant grant, boolean isInForce) {
         var revoked = new Event.TokenRevoked(grant.tokenHash());
-        var note = FormerBanks.note(grant.name(), call.caller().name(), service.nowMicros());
+        var note = BankNotes.of(grant.name(), call.caller().name(), service.nowMicros());
         return (isInForce && grant.role() == Grant.Role.BANK
                         ? save(service, call, revoked, note)
                         : save(service, call, revoked))

@@ -41,7 +41,8 @@ public final class BankWork {
                                 readers.bankAlerts.page(reads, bank, wanted, after, limit, moment, timeIsUp, done)));
     }
 
-    CompletableFuture<Read<Results.Page<Alert>>> strongAlerts(long after, int limit) {
+    /** The feed of alerts without the weak ones, and with the same cursors. */
+    public CompletableFuture<Read<Results.Page<Alert>>> strongAlerts(long after, int limit) {
         return inquiries.unlessAlertsAreForgotten(
                 after,
                 inquiries.ofShards(

@@ -7,6 +7,8 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import ringwatch.base.model.Action;
+import ringwatch.base.model.ApprovalRequest;
+import ringwatch.base.model.Ground;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Precondition;
 import ringwatch.base.model.Precondition.Thing;
@@ -45,7 +47,7 @@ public record CaseStanding(
                 var index = own.index();
                 var around = new Warnings(
                         found.histories(),
-                        Requests.among(requests, index::has),
+                        Requests.among(requests, on -> index.has(on) || on.equals(WarningSearch.onCase(id))),
                         found.cases(),
                         found.reports(),
                         found.resolutions(),
@@ -82,10 +84,40 @@ public record CaseStanding(
                                                 || (verb == Action.Verb.REOPEN && each.warning() == Warning.REPORT)
                                         ? each.as(Warning.NONE)
                                         : each),
+                        refusals(),
                         around.cases().stream()
                                 .flatMap(own -> own.resolutions().stream())
                                 .flatMap(deed -> deed.asResolutionBefore(verb)))
                 .flatMap(Function.identity());
+    }
+
+    /** The requests for its own verdicts. A no to one stands until a second name has said yes to a false alarm. */
+    private Stream<Bearing> refusals() {
+        long answeredAt = state.history().falseAlarmAt();
+        return Requests.among(around.requests(), WarningSearch.onCase(state.id())::equals).stream()
+                .filter(entry -> entry.endedAt() > answeredAt)
+                .flatMap(entry -> Requests.bearingsOf(entry, Warning.LOOSENING));
+    }
+
+    /** A reopening names the confirmation that it undoes, so that the ledger can tell whether it needs a second name. */
+    public Action asRecorded(Action action) {
+        var undone = state.history().closings().reversed().stream()
+                .limit(action.verb() == Action.Verb.REOPEN ? 1 : 0)
+                .filter(last -> last.action().verb() == Action.Verb.CONFIRM)
+                .map(last -> new Action.Overruled(Ground.CONFIRMED_FRAUD, state.id(), last.position()));
+        return action.despite("", undone.toList());
+    }
+
+    /** Why a verdict that was asked for may not be approved now. The second name ends no report that the first has not seen. */
+    public Optional<String> barToApproval(ApprovalRequest request, Action verdict, Viewpoint view) {
+        var reports = bearings(verdict.verb()).filter(each -> each.warning() == Warning.REPORT);
+        return reports.filter(each -> each.position() > request.position())
+                .findFirst()
+                .map(report -> report.text() + ", since it was asked for. Have it asked for anew")
+                .or(() -> state.history()
+                        .changeByColleague(view.author(), view.seen().position())
+                        .map(History.Entry::asCause))
+                .or(() -> view.missed(bearings(verdict.verb()), verdict.verb()));
     }
 
     /** A false alarm ends every report before it, so it must not leave one open. Gives that report's transfer. */

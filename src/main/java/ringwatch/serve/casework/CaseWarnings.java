@@ -56,7 +56,7 @@ public record CaseWarnings(
 
     /** Whether a false alarm on it ends reports. */
     static boolean isOfReports(CaseState state) {
-        return state.id().startsWith(Reason.CaseKind.REPORT.label());
+        return Reason.CaseKind.REPORT.has(state.id());
     }
 
     Stream<Bearing> bearings() {

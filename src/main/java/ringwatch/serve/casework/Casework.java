@@ -113,6 +113,10 @@ public final class Casework {
         return format() < 7 || !front.ledger.hasFirstSubmitters();
     }
 
+    public CompletableFuture<Read<Long>> checkedThrough() {
+        return inquiries.ofLedger(Ledger::checkedThrough);
+    }
+
     public CompletableFuture<Read<Boolean>> isExpiryPaused() {
         return inquiries.ofLedger(front.expiryPause::lasts);
     }
@@ -162,21 +166,23 @@ public final class Casework {
 
     /** Of those of the transfers that exist. If very many cases cite them, the later ones are left {@link Standing#unread}. */
     public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids) {
-        return standings(ids, Standings.Purpose.PERSON);
+        return standings(ids, Standings.Purpose.PERSON, Long.MAX_VALUE);
     }
 
-    /** The same, each with the warnings of these cases too. */
-    public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids, List<String> cases) {
-        return standings(ids, new Standings.Purpose(cases, true));
+    /** The same, each with the warnings of these cases too. A timeout above {@code checkedThrough} counts as still being checked. */
+    public CompletableFuture<Read<List<Standing>>> standings(List<Name> ids, List<String> cases, long checkedThrough) {
+        return standings(ids, new Standings.Purpose(cases, true), checkedThrough);
     }
 
-    private CompletableFuture<Read<List<Standing>>> standings(List<Name> ids, Standings.Purpose purpose) {
+    private CompletableFuture<Read<List<Standing>>> standings(
+            List<Name> ids, Standings.Purpose purpose, long checkedThrough) {
         return afterChecks(checked -> (moment, reads, done) -> readers.archive.askTransfers(reads, ids, files -> {
             // A timeout's row reaches its shard only with its notice, but its bank has been told already.
             if (moment.rowsAwaitNotice() && files.stream().anyMatch(TransferFile::lacksRow)) {
                 done.accept(new Read.Unavailable<>("Newer rows wait for every shard to catch up"));
             } else {
-                readers.standings.readFirst(reads, files, checked, moment, purpose, Read.found(done));
+                readers.standings.readFirst(
+                        reads, files, checked.atMost(checkedThrough), moment, purpose, Read.found(done));
             }
         }));
     }
@@ -196,7 +202,7 @@ public final class Casework {
 
     CompletableFuture<Read<OwnResolutions.Found<DueTransfers.Due>>> standingsOfDue(List<DueTransfers.Due> due) {
         var ids = due.stream().map(DueTransfers.Due::id).distinct().toList();
-        return Read.after(standings(ids, Standings.Purpose.EXPIRY), standings -> {
+        return Read.after(standings(ids, Standings.Purpose.EXPIRY, Long.MAX_VALUE), standings -> {
             var unread = Set.copyOf(Standing.unread(ids, standings));
             var left = due.stream().filter(each -> unread.contains(each.id())).toList();
             return CompletableFuture.completedFuture(new Read.Found<>(new OwnResolutions.Found<>(standings, left)));
@@ -278,6 +284,14 @@ public final class Casework {
         return caseStanding(id, Optional.empty());
     }
 
+    public CompletableFuture<Read<Optional<CaseStanding>>> caseStandingIfAny(String id) {
+        return caseStanding(id).thenApply(read -> switch (read) {
+            case Read.Found<CaseStanding>(var standing) -> new Read.Found<>(Optional.of(standing));
+            case Read.Missing<CaseStanding> _ -> new Read.Found<>(Optional.empty());
+            case Read.Unavailable<CaseStanding>(var cause) -> new Read.Unavailable<>(cause);
+        });
+    }
+
     public CompletableFuture<Read<CaseFile>> caseFile(String id, long after, int limit) {
         return inquiries.ofShards((moment, reads, done) -> CaseFile.read(
                 readers.archive,
@@ -299,11 +313,6 @@ public final class Casework {
                         ledger -> origin.keptMinor() > 0 && Tracer.mayHaveForgotten(ledger, origin, trace, withinMicros)
                                 ? trace.overForgottenEdges()
                                 : trace));
-    }
-
-    /** The feed of alerts without the weak ones, and with the same cursors. */
-    public CompletableFuture<Read<Results.Page<Alert>>> strongAlerts(long after, int limit) {
-        return byBank().strongAlerts(after, limit);
     }
 
     /** Strong and weak. */

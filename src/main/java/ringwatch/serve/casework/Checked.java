@@ -23,8 +23,9 @@ record Checked(long through, LongPredicate isOwed, Requests requests) {
                 Requests.of(List.of(), ledger.format()));
     }
 
+    /** For someone who was shown the later ones as still being checked. */
     Checked atMost(long position) {
-        return new Checked(Math.min(through, position), isOwed, requests);
+        return new Checked(Math.min(through, position), isOwed.or(each -> each > position), requests);
     }
 
     /** On the front loop, at the position that the query reads at. */

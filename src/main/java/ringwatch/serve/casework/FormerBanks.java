@@ -15,7 +15,7 @@ import ringwatch.store.Facts;
 import ringwatch.store.Table;
 
 /** The banks of the {@link BankNotes}, whose prefixes a search must still try. */
-public final class FormerBanks {
+final class FormerBanks {
     private final Keys keys;
     private final Facts facts;
     private final Map<String, History.Entry> firstNotes = new LinkedHashMap<>();
@@ -37,10 +37,6 @@ public final class FormerBanks {
                     return true;
                 });
         return new History(List.copyOf(firstNotes.values()));
-    }
-
-    public static Event note(String bank, String by, long atMicros) {
-        return BankNotes.of(bank, by, atMicros);
     }
 
     static boolean isNote(Event event) {

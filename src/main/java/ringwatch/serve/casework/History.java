@@ -66,12 +66,13 @@ public record History(List<Entry> entries) {
 
     /**
      * The action that stands in the way of a new one. A transfer is resolved once and for all. A case is changed only by
-     * someone who has seen what colleagues did to it. Notes, flags and new cases get in nobody's way.
+     * someone who has seen what colleagues did to it, which may be the second name. Notes, flags and new cases get in nobody's way.
      */
     public Optional<Entry> clashOf(Action next) {
         if (next.verb() == Action.Verb.NOTE
                 || next.verb() == Action.Verb.OPEN_CASE
-                || next.verb() == Action.Verb.REPORT) {
+                || next.verb() == Action.Verb.REPORT
+                || (next.verb().isVerdict() && !next.approvedBy().isEmpty())) {
             return Optional.empty();
         }
         return switch (next.target()) {
@@ -93,12 +94,12 @@ public record History(List<Entry> entries) {
     }
 
     /** The position of a case's last closing or reopening, which no taking or putting back undoes, or 0. */
-    long lastVerdictAt() {
+    public long lastVerdictAt() {
         return positionOfLast(History::isVerdict);
     }
 
     private static boolean isVerdict(Action action) {
-        return action.verb().closesCase() || action.verb() == Action.Verb.REOPEN;
+        return action.verb().isVerdict();
     }
 
     /**

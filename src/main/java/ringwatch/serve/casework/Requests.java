@@ -72,7 +72,9 @@ record Requests(Function<Thing.Actions, List<Approvals.Entry>> bySubject, int fo
     }
 
     private static String wishOf(Event change) {
-        if (change instanceof Event.Acted(var action)) {
+        if (change instanceof Event.Acted(var action) && action.verb().isVerdict()) {
+            return "for " + action.verb().label() + " on case " + action.subject();
+        } else if (change instanceof Event.Acted(var action)) {
             return action.flag().map(Requests::wishOf).orElse("to release " + action.subject());
         } else if (change instanceof Event.Flagged flag) {
             return (flag.remove()

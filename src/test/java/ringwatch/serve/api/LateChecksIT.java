@@ -73,6 +73,28 @@ class LateChecksIT {
     }
 
     @Test
+    void releasingAllSparesWhatItsPreviewHadAsStillBeingChecked() throws Exception {
+        admin.post("/v1/flags", "{'subject':'SLOW','flag':'mule'}").ok();
+        Stall.around(
+                cluster, Duration.ofSeconds(3), 0, List.of(() -> admin.submit(transfer("slow", "S", "SLOW", "5"))));
+        cluster.awaitChecks();
+        var path = "/v1/cases/" + CaseworkStory.caseOf(cluster, admin, "slow") + "/transfers";
+        var seen = admin.get(path + "?action=release").ok().get("seen");
+        // No check can be held up for long, so the view is set back to before this one had ended.
+        var earlier = seen.toString().replaceFirst("^(([^.]*\\.){3})[^.]*", "$10");
+
+        var answer = admin.post(path, CaseworkStory.action("release", earlier)).ok();
+
+        assertThat(answer.path("still_checking").asInt(0)).isOne();
+        assertThat(seen.asString()).as("it says which checks had ended").matches("([^.]+\\.){4}.*");
+        assertThat(admin.post(path, CaseworkStory.action("release", seen))
+                        .ok()
+                        .get("resolved")
+                        .asInt())
+                .isOne();
+    }
+
+    @Test
     void aReadWaitsForAnAnalystButASubmissionDoesNot() throws Exception {
         var payment = transfer("held", "E", "MULE", "5");
         assertThat(submit(bank, "wait=10", Reply.JSON, payment)

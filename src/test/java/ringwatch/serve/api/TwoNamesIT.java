@@ -219,6 +219,80 @@ class TwoNamesIT extends CaseworkStory {
         tell(admin, "large", "settled").ok();
     }
 
+    @Test
+    void reportsEndOnlyOnceASecondNameHasApprovedTheirFalseAlarm() throws InterruptedException {
+        var path = report(ben, "r1", "CROOK");
+        assertThat(decisionOn("r2", "CROOK")).isEqualTo("review");
+        caseOf(cluster, admin, "r2");
+
+        var asked = judge(path, "false_alarm", ",'resolve':true");
+
+        assertThat(asked.status()).isEqualTo(202);
+        assertThat(asked.json().get("resolved").asInt()).isOne();
+        assertThat(asked.json().has("awaiting_approval")).isFalse();
+        assertThat(decisionOn("r3", "CROOK")).isEqualTo("review");
+        answer(ana, asked).isProblem(403, "another name");
+        ben.post(path + "/actions", action("take", ben.get(path + "/file").ok().get("seen")))
+                .ok();
+        answer(ben, asked).ok();
+        assertThat(decisionOn("r4", "CROOK")).isEqualTo("approve");
+        judge(path, "reopen", "").ok();
+        assertThat(decisionOn("r5", "CROOK")).isEqualTo("review");
+    }
+
+    @Test
+    void theSecondNameEndsNoReportThatTheFirstHasNotSeen() {
+        var path = report(ben, "s1", "CHEAT");
+        var asked = judge(path, "false_alarm", "");
+        eve.post("/v1/transfers/s1/report", "{'why':'Another victim'}").ok();
+
+        answer(ben, asked).isProblem(409, "Another victim");
+
+        answer(ben, judge(path, "false_alarm", "")).ok();
+        assertThat(decisionOn("s2", "CHEAT")).isEqualTo("approve");
+    }
+
+    @Test
+    void aConfirmationOvertakesAFalseAlarmThatWaitsAndOneNameDoesNotUndoIt() {
+        var path = report(admin.as("bank", "west"), "t1", "THIEF");
+        var asked = judge(path, "false_alarm", "");
+        judge(path, "confirm", "").ok();
+        answer(ben, asked).isProblem(409, "since");
+
+        var reopening = judge(path, "reopen", "");
+
+        assertThat(reopening.status()).isEqualTo(202);
+        assertThat(decisionOn("t2", "THIEF")).isEqualTo("review");
+        answer(ben, reopening).ok();
+        assertThat(decisionOn("t3", "THIEF")).isEqualTo("approve");
+    }
+
+    /** Gives the path of the case. */
+    private static String report(Caller reporter, String id, String payee) {
+        (reporter == ben ? admin : reporter)
+                .submit(Caller.transfer(id, "VICTIM-" + id, payee, "50"))
+                .ok();
+        var answer = reporter.post("/v1/transfers/" + id + "/report", "{'why':'A scam'}");
+        return "/v1/cases/" + answer.ok().get("case").asString();
+    }
+
+    private static String decisionOn(String id, String payee) {
+        var row = admin.submit(Caller.transfer(id, "PAYER-" + id, payee, "50")).ok();
+        return row.get("decision").asString();
+    }
+
+    private static Caller.Got judge(String path, String verb, String more) {
+        var seen = ana.get(path + "/file").ok().get("seen");
+        return ana.post(path + "/actions", action(verb, seen + more));
+    }
+
+    /** From a fresh page of the request. */
+    private static Caller.Got answer(Caller approver, Caller.Got asked) {
+        var path = "/v1/approvals/" + asked.json().get("id").asString();
+        var seen = approver.get(path).ok().get("seen");
+        return approver.post(path, "{'approve':true,'seen':" + seen + "}");
+    }
+
     private static Caller.Got askForBank(String name, String life) {
         return eve.post("/v1/tokens", "{'name':'%s','role':'bank','expires':'%s'}".formatted(name, life));
     }
