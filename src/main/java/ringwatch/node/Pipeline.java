@@ -66,6 +66,7 @@ final class Pipeline {
             switch (change) {
                 case Change.Accepted saved -> {
                     parts.headStarts.onSaved(saved.events());
+                    saved.events().forEachPlain(parts.casework.caseIndexes()::onSaved);
                     parts.outbox.onAccepted(saved);
                     parts.checks.forEach(check -> check.onSaved(saved.events()));
                 }
@@ -76,10 +77,7 @@ final class Pipeline {
                     parts.ingest.onAnnounced(notice);
                 }
                 case Rows rows -> answerOwn(rows);
-                case Change.Signed signed -> {
-                    parts.casework.caseIndexes().onSaved(signed.changes());
-                    parts.casework.waits().onSaved(signed.changes());
-                }
+                case Change.Signed signed -> parts.casework.waits().onSaved(signed.changes());
                 case Alerted _, Change.Reported _, Change.Opened _ -> {} // Only the writer has work to do.
                 case Change.OutOfTurn(var batch) -> parts.outbox.onOutOfTurn(batch);
                 case Change.Lapsed(var batch) -> parts.outbox.onLapsed(batch);

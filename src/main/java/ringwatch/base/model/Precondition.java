@@ -67,7 +67,7 @@ public record Precondition(long readAt, List<Thing> reads) {
         record Holders(Name identifier, boolean becomeMany) implements Thing {}
 
         /**
-         * All that is said of many transfers and accounts at once: any action on one but its resolution changes it.
+         * All that is said of many transfers and accounts at once: any action on one but its resolution changes it, and any flag that protects.
          *
          * @param buckets a bit for each group of names. So it is as small for a million of them as for one
          */

@@ -238,7 +238,7 @@ public final class SavedEvents extends AbstractList<Saved> {
     }
 
     /** Visits those that are not packed. Only they can change the ledger. */
-    void forEachPlain(Consumer<Saved> action) {
+    public void forEachPlain(Consumer<Saved> action) {
         for (var stretch : stretches) {
             for (int i = stretch.from; i < stretch.to && stretch.batch.events instanceof Events.Plain; i++) {
                 action.accept(stretch.get(i));

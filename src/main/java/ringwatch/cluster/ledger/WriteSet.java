@@ -89,6 +89,7 @@ final class WriteSet {
         writes.columns = writes.unhashed;
         if (events instanceof Events.Plain(var plain)) {
             boolean resolves = false;
+            long flagged = 0;
             for (var event : plain) {
                 if (event instanceof Event.Acted(var action)) {
                     thingsOf(action).forEach(writes::put);
@@ -99,8 +100,13 @@ final class WriteSet {
                 } else if (event instanceof Event.Requested(var request)
                         && LogRule.REQUESTS_WRITE_THEIR_SUBJECT.holdsIn(format)) {
                     request.subject().ifPresent(writes::put);
+                } else if (event instanceof Event.Flagged row
+                        && !row.loosens()
+                        && LogRule.REMARKS_ARE_WRITTEN.holdsIn(format)) {
+                    flagged |= Thing.Remarks.on(row.subject()).buckets();
                 }
             }
+            writes.put(new Thing.Remarks(flagged));
             for (var read : precondition.reads()) {
                 if (resolves && read instanceof Thing.CaseState(var id)) {
                     writes.put(new Thing.CaseWork(id));

@@ -48,6 +48,7 @@ record BulkPreview(Service service, Currency currency) {
             requests.addAll(standing.around().requests());
             said.addAll(standing.caseActions());
             flagChanges.addAll(standing.flagChanges());
+            flagChanges.addAll(standing.around().flagChanges());
             standing.cases().forEach(inCase -> cases.add(inCase.status().id()));
         }
 

@@ -203,6 +203,7 @@ record CaseViews(Service service, Currency currency) {
         return json -> {
             Json.objects(json, "actions", state.history().entries(), CaseViews::action);
             related(around, around.requests()).write(json);
+            Json.strings(json, "flag_changes", around.flagChanges(), text -> text);
         };
     }
 

@@ -43,7 +43,7 @@ public record AccountStanding(
         List<Approvals.Entry> requests,
         Warnings around,
         ReadMark read) {
-    /** Of the cases that name an account but are not its own, such as rings, it reads the newest so many. */
+    /** Of the cases that name an account but are not its own, such as rings, it reads the newest so many as a whole. Of the rest it reads what was done to the case itself. */
     private static final int OTHER_CASES = 32;
 
     /** @param withOtherCases finding those takes a question to every shard */
@@ -106,7 +106,6 @@ public record AccountStanding(
                             .filter(alert -> !alert.evidence().weak())
                             .map(Alert::caseId)
                             .distinct()
-                            .limit(OTHER_CASES)
                             .toList());
             findOtherCases(asking, accounts, moment, into, then);
         });
@@ -158,8 +157,13 @@ public record AccountStanding(
                 .map(kind -> Alert.caseIdOf(new Evidence(kind, List.of(), List.of(account), List.of(), 0)))
                 .toList();
         return new WarningSearch.Scope(
-                List.of(on(account), WarningSearch.onCase(own.getFirst())),
-                Stream.concat(own.stream(), otherCases.stream()).distinct().toList(),
+                Stream.concat(
+                                Stream.of(on(account), WarningSearch.onCase(own.getFirst())),
+                                otherCases.stream().skip(OTHER_CASES).map(WarningSearch::onCase))
+                        .toList(),
+                Stream.concat(own.stream(), otherCases.stream().limit(OTHER_CASES))
+                        .distinct()
+                        .toList(),
                 true);
     }
 

@@ -38,6 +38,11 @@ final class CaseIndex {
     private static final Comparator<Deed> FIRST_LISTED = comparing(Deed::isReport)
             .thenComparing(Comparator.comparingLong(Deed::position).reversed());
 
+    /** What the log tells all indexes. */
+    sealed interface News permits Deed, CaseFlags.Row {
+        long position();
+    }
+
     /** @param lastAlert the last that has it */
     record Member(Thing.Actions subject, long lastAlert) {}
 
@@ -46,7 +51,12 @@ final class CaseIndex {
      * @param resolutions the last of each name
      * @param resolved the transfers that were resolved last
      */
-    record Found(List<Member> remarked, List<Deed> omitted, List<Deed> resolutions, List<Thing.Actions> resolved) {}
+    record Found(
+            List<Member> remarked,
+            List<Deed> omitted,
+            List<Deed> resolutions,
+            List<Thing.Actions> resolved,
+            List<Bearing> flags) {}
 
     /** The alert of the last report against the case's payee. */
     record LastReport(long number, Name transfer) {}
@@ -57,6 +67,8 @@ final class CaseIndex {
     private final Map<String, Deed> resolutions = new TreeMap<>();
     private final List<Thing> named = new ArrayList<>();
     private final NavigableMap<Long, Thing.Actions> resolved = new TreeMap<>();
+    private final CaseFlags flags = new CaseFlags();
+    private long beganAt = Long.MAX_VALUE;
     private long buckets;
     private long firstAlert;
     private long through;
@@ -81,6 +93,7 @@ final class CaseIndex {
         if (alert.ofPayee() && alert.number() > through) {
             lastReport = new LastReport(alert.number(), alert.transfer());
         }
+        beganAt = Math.min(beganAt, alert.position());
         firstAlert = firstAlert == 0 ? alert.number() : firstAlert;
         through = Math.max(through, alert.number());
         heardThrough = Math.min(heardThrough, position);
@@ -99,16 +112,28 @@ final class CaseIndex {
         return subjects;
     }
 
-    /** That of one of its transfers or accounts. */
-    void add(History history) {
+    /** One of its accounts, with what was done to it. */
+    void add(Standing.Flags ofAccount, History history) {
+        flags.add(ofAccount, history, beganAt);
+        add(history);
+    }
+
+    private void add(History history) {
         history.entries().stream()
                 .filter(History.Entry::counts)
                 .forEach(entry -> Deed.of(entry.position(), entry.action()).ifPresent(this::enter));
     }
 
     /** Takes all that was done above {@link #heardThrough}, and through a position. */
-    void hear(List<Deed> deeds, long position) {
-        deeds.stream().filter(deed -> has(deed.subject())).forEach(this::enter);
+    void hear(List<News> news, long position) {
+        for (var each : news) {
+            if (each instanceof Deed deed && has(deed.subject())) {
+                enter(deed);
+            } else if (each instanceof CaseFlags.Row row
+                    && has(new Thing.Actions(Action.Target.ACCOUNT, row.flag().subject()))) {
+                flags.hear(row);
+            }
+        }
         heardThrough = Math.max(heardThrough, position);
     }
 
@@ -143,7 +168,8 @@ final class CaseIndex {
                         .toList(),
                 List.copyOf(omitted.values()),
                 List.copyOf(resolutions.values()),
-                List.copyOf(resolved.values()));
+                List.copyOf(resolved.values()),
+                flags.bearings());
     }
 
     /** While this is not written, nothing more has been said of what it has. */
@@ -178,7 +204,7 @@ final class CaseIndex {
     }
 
     int size() {
-        return lastAlerts.size();
+        return lastAlerts.size() + flags.size();
     }
 
     /** Whether a retention has forgotten so much of it that it is better made anew. */

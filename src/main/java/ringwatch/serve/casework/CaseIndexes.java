@@ -10,12 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import ringwatch.base.model.Event;
-import ringwatch.base.model.SignedChange;
+import ringwatch.base.model.Flag;
+import ringwatch.base.model.Saved;
 import ringwatch.serve.query.Inquiries.Moment;
 import ringwatch.serve.query.Read;
 
 /**
- * Keeps the {@link CaseIndex} of the large cases that this node has lately read, and the actions that those have yet to hear of. So
+ * Keeps the {@link CaseIndex} of the large cases that this node has lately read, and the actions and flags that those have yet to hear of. So
  * reading a case again costs only what has happened since. It stores nothing: an index that is lost is made again from the shards.
  */
 public final class CaseIndexes {
@@ -34,9 +35,10 @@ public final class CaseIndexes {
     private final SequencedMap<String, CaseIndex> kept = new LinkedHashMap<>();
 
     /** All above {@link #after}, oldest first. The front loop adds to them. */
-    private final ArrayDeque<Deed> deeds = new ArrayDeque<>();
+    private final ArrayDeque<CaseIndex.News> deeds = new ArrayDeque<>();
 
     private long after = Long.MAX_VALUE;
+    private long flagOfActionAt;
 
     private final AtomicLong pagesBehind = new AtomicLong();
 
@@ -46,14 +48,18 @@ public final class CaseIndexes {
         after = position;
     }
 
-    public synchronized void onSaved(List<SignedChange> changes) {
-        for (var change : changes) {
-            if (change.event() instanceof Event.Acted(var action)) {
-                Deed.of(change.position(), action).ifPresent(deeds::add);
-                if (action.report() != null) {
-                    deeds.add(Deed.against(action.report(), change.position()));
-                }
+    /** Takes each event that is not packed. */
+    public synchronized void onSaved(Saved saved) {
+        long position = saved.position();
+        if (saved.event() instanceof Event.Acted(var action)) {
+            Deed.of(position, action).ifPresent(deeds::add);
+            if (action.report() != null) {
+                deeds.add(Deed.against(action.report(), position));
             }
+            flagOfActionAt = action.flag().isPresent() ? position + 1 : 0;
+        } else if (saved.event() instanceof Event.Flagged row
+                && (row.flag() == Flag.MULE || row.flag() == Flag.EXEMPT_ACCOUNT)) {
+            deeds.add(new CaseFlags.Row(position, row, position == flagOfActionAt));
         }
         while (deeds.size() > MAX_DEEDS) {
             after = deeds.remove().position();
@@ -105,8 +111,8 @@ public final class CaseIndexes {
         }
     }
 
-    private synchronized Optional<List<Deed>> above(long position) {
-        var news = new ArrayList<Deed>();
+    private synchronized Optional<List<CaseIndex.News>> above(long position) {
+        var news = new ArrayList<CaseIndex.News>();
         for (var deed : deeds.reversed()) {
             if (deed.position() <= position) {
                 break;

@@ -85,6 +85,7 @@ public record CaseStanding(
                                         ? each.as(Warning.NONE)
                                         : each),
                         refusals(),
+                        around.flags().filter(_ -> verb.loosens()),
                         around.cases().stream()
                                 .flatMap(own -> own.resolutions().stream())
                                 .flatMap(deed -> deed.asResolutionBefore(verb)))

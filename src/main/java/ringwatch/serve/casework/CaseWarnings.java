@@ -14,6 +14,7 @@ import ringwatch.serve.casework.Bearing.Warning;
  * @param histories of those with a remark, and without their resolutions
  * @param isWhole no remark is left out. Otherwise one bearing stands for the earlier ones
  * @param resolutions the last of each person, and the last rejection of each bank
+ * @param flags see {@link CaseFlags}. They are news only to whoever would lift a protection
  */
 public record CaseWarnings(
         CaseState state,
@@ -22,7 +23,8 @@ public record CaseWarnings(
         boolean isWhole,
         List<Bearing> onTransfers,
         List<Bearing> onAccounts,
-        List<Deed> resolutions) {
+        List<Deed> resolutions,
+        List<Bearing> flags) {
 
     /** The remarks, in the order of the index's subjects. */
     static CaseWarnings of(CaseState state, CaseIndex index, CaseIndex.Found found, List<History> histories) {
@@ -51,7 +53,14 @@ public record CaseWarnings(
                         last.position() < endedAt ? Warning.NONE : last.isReport() ? Warning.REPORT : Warning.LOOSENING,
                         "more has been said in case " + state.id() + " than its file lists")));
         return new CaseWarnings(
-                state, index, said, found.omitted().isEmpty(), onTransfers, onAccounts, found.resolutions());
+                state,
+                index,
+                said,
+                found.omitted().isEmpty(),
+                onTransfers,
+                onAccounts,
+                found.resolutions(),
+                found.flags());
     }
 
     /** Whether a false alarm on it ends reports. */

@@ -8,7 +8,7 @@ import ringwatch.base.model.Signature;
 import ringwatch.pipeline.sink.Indexes;
 
 /** What a {@link CaseIndex} keeps of an action on a transfer or an account. */
-record Deed(long position, Thing.Actions subject, Action.Verb verb, String by) {
+record Deed(long position, Thing.Actions subject, Action.Verb verb, String by) implements CaseIndex.News {
     /** Nothing for what the cluster does by itself, and for a bank's release: neither is a colleague's word. */
     static Optional<Deed> of(long position, Action action) {
         var deed = new Deed(position, new Thing.Actions(action.target(), action.subject()), action.verb(), action.by());

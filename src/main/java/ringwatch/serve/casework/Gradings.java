@@ -156,7 +156,8 @@ record Gradings(Archive archive, Edges edges) {
                 Selection.Order.ANY,
                 ask.limit + 1 + ask.uncounted.size(),
                 0,
-                ask.position);
+                ask.position,
+                0);
         return activity.in(edges).stream()
                         .filter(edge -> !ask.uncounted.contains(Ref.position(edge.ref())))
                         .count()

@@ -35,8 +35,10 @@ import ringwatch.serve.query.Inquiries.Moment;
 
 /** Gathers the {@link Standing} of transfers. This alone knows what speaks against paying one. Owned by the query loop. */
 record Standings(Archive archive, CitingCases citingCases, WarningSearch warnings) {
-    /** Of the cases that only cite a transfer, so many are read as a whole. Each is an objection while it is open. */
-    private static final int CITING_CASES_READ = 4;
+    /** Of the cases that only cite a transfer, so many are read as a whole, and fewer for each of many. Each is an objection while it is open. */
+    private static final int CITING_CASES_READ = 32;
+
+    private static final int LEAST_CITING_CASES_READ = 4;
 
     /**
      * What the standings are read for.
@@ -154,9 +156,10 @@ record Standings(Archive archive, CitingCases citingCases, WarningSearch warning
         }
 
         private WarningSearch.Scope scopeOf(TransferFile file) {
+            int most = Math.max(LEAST_CITING_CASES_READ, CITING_CASES_READ / files.size());
             var ids = Stream.concat(
                     file.findings().stream().map(Finding::caseId),
-                    citationsOf(file).stream().limit(CITING_CASES_READ).map(Citation::caseId));
+                    citationsOf(file).stream().limit(most).map(Citation::caseId));
             return new WarningSearch.Scope(
                     subjectsAround(file),
                     Stream.concat(

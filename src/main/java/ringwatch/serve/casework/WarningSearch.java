@@ -119,23 +119,36 @@ record WarningSearch(Archive archive, CaseIndexes indexes) {
 
         private void readAccounts(List<CaseFile.Page> pages, Exhibits.Kept kept) {
             var ofAccounts = new HashMap<Thing.Actions, Said>();
-            ask(pages.stream().flatMap(page -> accountsIn(page, kept)), ofAccounts, () -> {
-                pages.forEach(page -> enter(page, kept, ofAccounts));
+            var flags = new HashMap<Thing.Actions, Standing.Flags>();
+            var accounts =
+                    pages.stream().flatMap(page -> accountsIn(page, kept)).toList();
+            var afterBoth = Asking.afterBoth(() -> {
+                pages.forEach(page -> enter(page, kept, ofAccounts, flags));
                 readAlerts();
             });
+            ask(accounts.stream(), ofAccounts, afterBoth);
+            asking.each(
+                    accounts.stream(),
+                    Thing.Actions::subject,
+                    each -> new Archive.FlagsOf(each.subject(), moment.lastPosition()),
+                    flags,
+                    afterBoth);
         }
 
-        private void enter(CaseFile.Page page, Exhibits.Kept kept, Map<Thing.Actions, Said> ofAccounts) {
+        private void enter(
+                CaseFile.Page page,
+                Exhibits.Kept kept,
+                Map<Thing.Actions, Said> ofAccounts,
+                Map<Thing.Actions, Standing.Flags> flags) {
             var id = page.state().id();
             var index = index(id);
             page.alerts()
                     .forEach(alert -> index.add(alert, filesOf(alert, kept), moment.lastPosition(), asked.format()));
-            accountsIn(page, kept)
-                    .map(account -> requireNonNull(ofAccounts.get(account)))
-                    .forEach(each -> {
-                        index.add(each.history);
-                        each.reports.forEach(filed -> index.enter(Deed.against(filed.report(), filed.position())));
-                    });
+            accountsIn(page, kept).forEach(account -> {
+                var each = requireNonNull(ofAccounts.get(account));
+                index.add(requireNonNull(flags.get(account)), each.history);
+                each.reports.forEach(filed -> index.enter(Deed.against(filed.report(), filed.position())));
+            });
             if (!indexes.catchUp(index, moment)) {
                 indexed.put(id, new CaseIndex(moment.lastPosition()));
                 behind.add(id);

@@ -47,6 +47,15 @@ public record Warnings(
         return new Warnings(all.distinct().toList(), List.of(), cases, reports, resolutions, reads);
     }
 
+    /** In words, the flags that rows have changed in its cases. */
+    public List<String> flagChanges() {
+        return flags().map(Bearing::text).distinct().toList();
+    }
+
+    Stream<Bearing> flags() {
+        return cases.stream().flatMap(each -> each.flags().stream());
+    }
+
     /** False if a case has earlier remarks than those that are listed. */
     public boolean isWhole() {
         return cases.stream().allMatch(CaseWarnings::isWhole);

@@ -195,6 +195,17 @@ class PreconditionsTest {
                 .isFalse();
     }
 
+    @Test
+    void aFlagThatProtectsIsARemarkOnItsAccount() {
+        save(true, List.of(new Event.Flagged(A, Flag.EXEMPT_ACCOUNT, false)));
+        assertThat(isUnchanged(Thing.Remarks.on(A))).isTrue();
+
+        save(false, List.of(new Event.Flagged(A, Flag.MULE, false)));
+
+        assertThat(isUnchanged(Thing.Remarks.on(A))).isFalse();
+        assertThat(isUnchanged(Thing.Remarks.on(B))).isTrue();
+    }
+
     private void reload() {
         var codec = Codec.of(LedgerState.class);
         ledger = new Ledger(codec.decode(codec.encode(ledger.state())));

@@ -158,6 +158,34 @@ class ConsoleWarningsIT extends ConsoleStory {
     }
 
     @Test
+    void aFalseAlarmOnReportsShowsANewFlagToBothNames() {
+        admin.submit(Caller.transfer("r1", "RV", "RC", "10")).ok();
+        var id = ben.post("/v1/transfers/r1/report", "{'why':'A scam'}")
+                .ok()
+                .get("case")
+                .asString();
+        admin.post("/v1/flags", "{'subject':'RC','flag':'mule'}").ok();
+        openCase(id);
+
+        browser.press("False alarm");
+        browser.seesInDialog("RC has been flagged as a mule since", "waits for a second name");
+        browser.answer("False alarm", "a quarrel");
+
+        browser.sees("it waits for a second approval");
+        browser.sees("asked to close it as a false alarm");
+        var request = cleo.get("/v1/approvals")
+                .ok()
+                .get("items")
+                .valueStream()
+                .filter(each -> each.at("/what/case").asString("").equals(id))
+                .map(each -> "/v1/approvals/" + each.get("id").asString())
+                .findFirst()
+                .orElseThrow();
+        assertThat(cleo.get(request).ok().get("standing").toString()).contains("RC has been flagged", "A scam");
+        cleo.post(request, "{'approve':true}").ok();
+    }
+
+    @Test
     void aMuleIsNotClearedOverANoteThatItsPageLacked() throws Exception {
         muleCase("FM", "f1", "10");
         browser.open(ana.node() + "/#/account/FM");

@@ -182,7 +182,7 @@ class StandingIT extends CaseworkStory {
     }
 
     @Test
-    void aFalseAlarmPaysNothingOverAWarningThatTheCasesFileDoesNotShow() throws Exception {
+    void aFalseAlarmPaysNothingOverAWarningThatOnlyTheTransfersFileVouchesFor() throws Exception {
         muleCase("HM", "h1", "10");
         var path = "/v1/cases/" + muleCase("HM", "h2", "10");
         approve(admin.post("/v1/flags", "{'subject':'PAYER-h1','flag':'exempt'}"));
@@ -191,7 +191,7 @@ class StandingIT extends CaseworkStory {
         ben.post("/v1/transfers/h2/actions", "{'action':'note','why':'She confirms it'}")
                 .ok();
         var file = ana.get(path + "/file").ok();
-        assertThat(file.toString()).contains("She confirms it").doesNotContain("exemption");
+        assertThat(file.toString()).contains("She confirms it", "PAYER-H1 has lost its exemption");
         var closing = action("false_alarm", file.get("seen")).replace("}", ",'resolve':true}");
 
         var first = ana.post(path + "/actions", closing).ok();

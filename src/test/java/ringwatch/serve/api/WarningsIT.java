@@ -165,6 +165,19 @@ class WarningsIT extends CaseworkStory {
         assertThat(north.submit(transfer("j2", "CY10", "R10", "10")).body()).contains("review");
     }
 
+    @Test
+    void aBanksFlagStopsAFalseAlarmFromAnOlderPage() {
+        admin.post("/v1/accounts", "{'account':'R11','bank':'north'}").ok();
+        var path = reportedCase("R11");
+        var seen = seenOf(path);
+
+        north.post("/v1/flags", "{'subject':'R11','flag':'mule'}").ok();
+
+        ana.post(path + "/actions", action("false_alarm", seen)).isProblem(409, "R11 has been flagged as a mule");
+        assertThat(ana.get(path + "/file").ok().get("flag_changes").toString()).contains("R11");
+        ana.post(path + "/actions", action("false_alarm", seenOf(path))).ok();
+    }
+
     private static String closing(String verb, JsonNode seen, String more) {
         return "{'action':'%s','why':'a reason','resolve':true,'seen':%s%s}".formatted(verb, seen, more);
     }

@@ -23,8 +23,6 @@ import ringwatch.base.model.PaymentOutcome;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Saved;
-import ringwatch.base.model.Signature;
-import ringwatch.base.model.SignedChange;
 import ringwatch.base.model.Transfer;
 import ringwatch.base.wire.Formats;
 import ringwatch.cluster.ledger.Approvals;
@@ -216,6 +214,7 @@ final class Office {
         var saved = new Saved(++position, reference);
         ReferenceData.addFacts(keys, saved, _ -> true, batch);
         facts.write(batch);
+        readers.caseIndexes.onSaved(saved);
     }
 
     Standing standing(Name id, long checkedThrough) {
@@ -252,8 +251,7 @@ final class Office {
     long save(Action action) {
         facts.write(Indexes.factsOf(keys, ++position, action));
         facts.write(Reports.factsOf(keys, position, action));
-        var signature = new Signature(action.by(), null, 1, null, false);
-        readers.caseIndexes.onSaved(List.of(new SignedChange(position, signature, new Event.Acted(action))));
+        readers.caseIndexes.onSaved(new Saved(position, new Event.Acted(action)));
         if (action.target() == Action.Target.CASE) {
             readers.onCaseChanged(action.subject().toString());
         }

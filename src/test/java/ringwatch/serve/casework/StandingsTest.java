@@ -6,13 +6,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
+import ringwatch.base.model.Alert;
 import ringwatch.base.model.Cutoff;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
@@ -39,6 +42,52 @@ import ringwatch.store.MemoryFacts;
 /** What speaks against a release, when it is read and at its place in the log. */
 class StandingsTest {
     private final Office office = new Office(1, 3, new MemoryFacts());
+
+    @Test
+    void aNoteOnAnyCaseThatNamesAnAccountStandsAgainstItsExemption() {
+        var wide = new Office(1, 16, new MemoryFacts());
+        var oldest = ringsThrough(wide, "SHOP", wide.timeout("leg"), 40).getFirst();
+
+        wide.act(Action.Target.CASE, oldest, Action.Verb.NOTE);
+
+        assertThat(Viewpoint.blind("ben").missed(wide.accountStanding("SHOP").bearings(), Action.Verb.EXEMPT))
+                .isPresent();
+    }
+
+    @Test
+    void aNoteInTheTwentiethCaseThatCitesATransferIsNewsToItsRelease() {
+        assertThat(missedInLastCaseOf(20)).isPresent();
+    }
+
+    @Test
+    @KnownBug(value = "A release weighs the other transfers of only 32 cases that cite it", failsWith = "the note")
+    void andSoIsOneInTheFortieth() {
+        assertThat(missedInLastCaseOf(40)).as("the note").isPresent();
+    }
+
+    private static Optional<String> missedInLastCaseOf(int count) {
+        var wide = new Office(1, 16, new MemoryFacts());
+        var leg = wide.timeout("leg");
+        ringsThrough(wide, "SHOP", leg, count);
+        var page = new Viewpoint("ben", wide.mark());
+        wide.act(Action.Target.ACCOUNT, Name.of("MATE" + (count - 1)), Action.Verb.NOTE);
+        return page.missed(wide.standing(leg, wide.position).bearings(), Action.Verb.RELEASE);
+    }
+
+    /** Each has a transfer between other accounts too. Gives their cases. */
+    private static List<Name> ringsThrough(Office in, String account, Name leg, int count) {
+        var cases = new ArrayList<Name>();
+        for (int i = 0; i < count; i++) {
+            var other = in.timeout("other" + i, "MATE" + i, "FRIEND" + i);
+            var closing = in.timeout("closing" + i);
+            var accounts = List.of(Name.of(account), Name.of("RING" + i));
+            var evidence = new Evidence(Reason.RING, List.of(leg, other, closing), accounts, List.of(), in.position);
+            var alert = new Alert(++in.alerts, closing, in.position, 1, evidence, in.position, 1);
+            in.facts.write(in.factsOf(alert, true));
+            cases.add(Name.of(alert.caseId()));
+        }
+        return cases;
+    }
 
     @Test
     void aMulesOwnPaymentIsNotCleanWhetherTheFlagCameBeforeOrAfter() {

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import ringwatch.base.model.Action;
 import ringwatch.base.model.Action.Target;
 import ringwatch.base.model.Action.Verb;
 import ringwatch.base.model.Alert;
+import ringwatch.base.model.Flag;
 import ringwatch.base.model.Name;
 import ringwatch.base.model.Reason;
 import ringwatch.base.model.Signature;
@@ -50,6 +53,29 @@ class WarningSearchTest {
 
         assertThat(missed(Viewpoint.blind("ana"), id, Verb.FALSE_ALARM).orElseThrow())
                 .contains("transfer late");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 6", "3, 7", "100, 6", "100, 7"})
+    void aRowThatChangesAFlagOfACaseIsNewsToAFalseAlarmButNoRepeatIs(int size, int format) {
+        office.format = format;
+        office.flag("MULE");
+        office.flag("PAYER2", Flag.EXEMPT_ACCOUNT, false);
+        var id = muleCase(size);
+        var page = page();
+        office.caseStanding(id);
+
+        office.flag("MULE");
+        office.flag("STRANGER");
+        office.flag("PAYER1", Flag.EXEMPT_ACCOUNT, true);
+        assertThat(missed(page, id, Verb.FALSE_ALARM)).isEmpty();
+
+        office.flag("PAYER1");
+        office.flag("PAYER2", Flag.EXEMPT_ACCOUNT, true);
+        assertThat(missed(page, id, Verb.FALSE_ALARM).orElse(""))
+                .contains("PAYER1 has been flagged as a mule", "PAYER2 has lost its exemption");
+        assertThat(missed(page, id, Verb.CONFIRM)).isEmpty();
+        assertThat(missed(page(), id, Verb.FALSE_ALARM)).isEmpty();
     }
 
     @Test

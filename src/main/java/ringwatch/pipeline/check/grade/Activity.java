@@ -31,18 +31,6 @@ public record Activity(
         long position,
         @Since(7) long maxAmount)
         implements Question<Activity.Found> {
-    public Activity(
-            long account,
-            long minAmount,
-            long minTime,
-            long maxTime,
-            Selection.Order order,
-            int most,
-            long forgottenThrough,
-            long position) {
-        this(account, minAmount, minTime, maxTime, order, most, forgottenThrough, position, 0);
-    }
-
     /** Some of one account's edges. */
     public record Found(List<Edge> edges) {}
 

@@ -88,6 +88,7 @@ public record Period(Subject subject) {
                 order,
                 rules.busyLimit() + MOST_UNCOUNTED + 1,
                 subject.forgottenThrough(),
-                subject.position());
+                subject.position(),
+                0);
     }
 }

@@ -62,7 +62,8 @@ final class Parts {
                 Selection.Order.ANY,
                 MOST + 1,
                 subject.forgottenThrough(),
-                subject.position());
+                subject.position(),
+                0);
         agenda.ask(keys.shard(payment.payer()), activity, found -> {
             if (Twins.leastPayments(found.edges()) <= MOST) {
                 parts.edges = found.edges();

@@ -76,7 +76,8 @@ record Screen(
                 Selection.Order.ANY,
                 Parts.MOST + 1,
                 forgottenThrough,
-                through);
+                through,
+                0);
     }
 
     /** Takes what {@link #allParts} gives, with any later parts. */

@@ -81,7 +81,8 @@ final class Weighing {
                 Selection.Order.ANY,
                 mostIfQuiet + 1,
                 subject.forgottenThrough(),
-                subject.position());
+                subject.position(),
+                0);
         agenda.ask(keys.shard(in.payee()), between, activity -> {
             if (activity.edges().size() > mostIfQuiet) {
                 hasFailed |= ++busyAccounts > 1 || between.maxTime() - between.minTime() > Rules.BUSY_SPAN_MICROS;
