@@ -53,7 +53,7 @@ Ways that show in one story of 1,200 need the long run. The three rounds of `./r
 
 - A report against an account reached only the payments to it. A late check released the stolen money on its way out, and a stale false alarm cleared that account's ring. Mended.
 - A reporter's second reason got 200 and was dropped, and its resend then outlived a false alarm. Mended.
-- A stale false alarm passes over a mule flag that came as a row, which is the only way that a bank has. [It is open](bugs/casework/a-false-alarm-over-a-banks-flag.md), and its story in `promises/model/open/` must fail.
+- A stale false alarm passes over a mule flag that came as a row, which is the only way that a bank has. [Mended later](bugs/casework/a-false-alarm-over-a-banks-flag.md).
 
 Races of notes and reports against actions showed nothing of their own, and neither did 700 stories under kills and pauses.
 

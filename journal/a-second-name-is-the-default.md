@@ -10,7 +10,7 @@ The role that may approve is inverted too: an admin, but for three named changes
 | An annotation on each field, checked by reflection in a test | It fails later than the compiler, and says nothing of values |
 | Hold back every change of an account's row | A nightly file with a few thousand new accounts would be refused row by row. A row that only adds, or changes nothing, still needs one name |
 | Guard `bank` only while the account has a report | One admin could then take the bank away first, and its report would get 404 |
-| A second name for a false alarm | It ends an account's reports, so it does loosen. The manual gives closing a case to one analyst, and we have not changed that yet. It is an open bug: `PartiesTest.underSecondApprovalsOneNameEndsNoReport` |
+| A second name for every false alarm | Only one on a case of reports changes what later checks find. We first left even that to one analyst, which was [a bug](bugs/casework/one-name-ended-reports.md) |
 
 **What the compiler cannot check** is whether a reason is true. Fields of the rules and of the provider need no reason, since every change of those waits.
 

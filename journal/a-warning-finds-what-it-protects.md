@@ -28,7 +28,7 @@ and by the actions that the node has seen in the log since its last read. Nothin
 | 128 cases and 786,432 keys, in 16 MiB | The case that was read longest ago is dropped. One that is larger by itself takes every later remark for its own, which can only refuse |
 | The last 32,768 actions | An index that is further behind is made anew |
 | Remarks on 200 subjects of a case, notes first | One warning stands for the rest, and the page says so |
-| 32 cases that name an account without being its own, and 4 that only cite a transfer | The rest are not read as a whole. A citing case is an objection anyway |
+| 32 cases that name an account without being its own, and 32 that only cite a transfer, or as few as 4 for each of many | Of the rest, [only the case's own actions](bugs/casework/only-the-newest-cases-were-weighed.md) are read. An open citing case is an objection anyway |
 
 A precondition used to name each of a case's transfers and accounts. From format 7 on it is one word with a bit for each of 61 groups of names, and a remark writes its group. So a large case's release is judged again if any remark lands in the moment between its read and its save.
 
@@ -40,4 +40,4 @@ or no bank could release any `reported` payment. A note on another payer is news
 ## Costs
 
 A clean timeout takes five questions, as before, and each of its two accounts one more scan of its shard. The first version asked apart for the payee's reports, and for nobody else's. A model of casework then showed a late check releasing the stolen money as it left a reported account. Reading a case of 3,000 alerts again, after one more alert and a note, takes fewer than ten questions.
-A node's first read of a case takes two questions for each payment to a mule.
+A node's first read of a case takes three questions for each payment to a mule.

@@ -16,9 +16,10 @@ Until `upgrade --finish`, the cluster runs in format 6 beside nodes of 0.4.0, an
 | `OutcomeHistory.ofEarlier`, and the question `AllOutcomesOf` | Over 100 outcomes of one transfer | `OutcomeRules`, which saves no more before it |
 | Only an admin answers a request to trust | Two analysts cannot trust a ring | `ApprovalRequest.barTo` |
 | A request stores no effect, and ends once its outcome is saved. No outcome of the folder's token waits | The effect is worked out at the approval | `LogRule.OUTCOMES_WAIT_AS_ASKED` |
-| `Thing.Remarks`, `LogRule.REMARKS_ARE_WRITTEN`, and the question `ReportsAgainst` | A release does not pass a note or report | The rule, and `WarningSearch` |
+| `Thing.Remarks`, `LogRule.REMARKS_ARE_WRITTEN`, and the question `ReportsAgainst` | A release or false alarm does not pass a note, report or new flag | The rule, and `WarningSearch` |
 | `LedgerState.bankMules`, `LogRule.BOUNDS_TOKENS_AND_MULES` | [Limits on flags and tokens](bugs/api/flags-and-tokens-had-no-bound.md) | The rule |
 | `LogRule.NOTES_FORMER_BANKS` | [A bank outlives its token](bugs/casework/a-bank-was-forgotten-with-its-token.md) | The rule |
+| `LogRule.GUARDS_REPORTS`, and so requests on cases | [One name ends no report](bugs/casework/one-name-ended-reports.md) | The rule |
 | `Action.Report.firstAt` | A report that is sent again keeps its verdict | `FraudReports` |
 | `Alert.ofPosition` | Reports under a reused id have their own verdicts | `FraudReports` |
 | The actions `DECLINE` and `WITHDRAW` on accounts | A no stays on the account's record | `ApprovalRequest.answeredBy` |

@@ -10,4 +10,8 @@
 
 **Test.** `WarningsIT.aPaymentThatWasListedAsSparedStaysThoughItsAuthorHasLiftedTheObjection`.
 
-**Cost.** She has to reload to release it. A check that ends clean in between still lets its transfer go, though the dialog listed it as still checking.
+**Cost.** She has to reload to release it.
+
+**A second way** stayed open at first: a check that ended in between let its transfer go, though the dialog had it as still checking. The preview's `seen` now says through which position all checks had ended.
+Both the preview and the release take every later timeout as still being checked, as *Release all clean* does. So behind one long check, a timeout whose own has ended is spared too, and the dialog says so.
+`LateChecksIT.releasingAllSparesWhatItsPreviewHadAsStillBeingChecked` failed before. It cannot hold a real check up, so it sets that part of the `seen` back.
