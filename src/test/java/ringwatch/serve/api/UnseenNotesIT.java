@@ -39,12 +39,12 @@ class UnseenNotesIT extends CaseworkStory {
     void aPreviewVouchesOnlyForThePagesThatWereRead() throws Exception {
         var path = largeCase("v", 130);
         note("/v1/accounts/PAYER-v1", "Early");
-        // A flag is in the standing of that one payment, and not in its case's.
+        // A flag warns against that one payment, so only the page that lists it vouches for it.
         admin.post("/v1/flags", "{'subject':'PAYER-v130','flag':'exempt'}").ok();
         admin.overwrite("/v1/flags", "{'subject':'PAYER-v130','flag':'exempt','remove':true}")
                 .ok();
         var first = ana.get(path + "/transfers?action=release").ok();
-        assertThat(first.toString()).doesNotContain("lost its exemption");
+        assertThat(first.get("items").findValuesAsString("id")).doesNotContain("v130");
 
         var some = ana.post(path + "/transfers", action("release", first.get("seen")))
                 .ok();
