@@ -26,7 +26,7 @@ A value's *weight* is three times its encoded size. That is an estimate, and we 
 | One scan of a shard | 512 KiB, and at least one item |
 | One message of answers | 8 MiB. The asker puts the other questions again, as it did for a frame that was too large |
 | One merged page | 12 MiB, once it has an item that is sure to be the first |
-| One query | No more than it leaves free in the account, and 256 KiB in any case. Beyond that it gets 503 |
+| One query | No more than it leaves free in the account, and 256 KiB in any case until [all together](bugs/overload/thousands-of-small-reads-overdrew-the-heaps-account.md) hold 8 MiB. Beyond that it gets 503 |
 
 A query is charged for the answers of its present round, and for up to 16 MiB of earlier ones. We first charged it for all, and thought half of the account ample.
 Within the hour an independent tester (a model) had a bank's feed refused for good on a small node: its search passed over 40,000 alerts of other banks, kept none, and began anew with each call. `QueryMemoryTest` has that.

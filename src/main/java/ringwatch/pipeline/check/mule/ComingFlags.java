@@ -26,7 +26,7 @@ public final class ComingFlags {
     /** Then the flag is saved all the same, so that no slow node keeps a mule unflagged. */
     private static final long USUAL_WAIT_NANOS = Nanos.seconds(15);
 
-    /** While this node still reads a hub's surroundings. Without them a full-size cluster decides a third less than its peak. */
+    /** While this node still reads a hub's surroundings. Without them a full-size cluster decides under half of what it can. */
     public static final long MOST_WAIT_NANOS = Nanos.seconds(50);
 
     /** For the other nodes, after this one has read those. */

@@ -17,7 +17,8 @@
  *       scans the hub in the slow lane.
  *   <li>A mule with over 20,000 edges, or fewer in a backtest: each copy of its shard makes one pass over them, in slices. Every
  *       node fetches the resulting <i>sketch</i>, a Bloom filter of 4 bytes an edge for two million edges, 7 for 20,000 and 11 for
- *       700. The links of its neighbours are not read, so each check lists its payee's links while the flag stands.
+ *       700. Each check then lists its payee's links, unless the hub's surroundings have been read, which they are for
+ *       up to 500,000 edges in all.
  *   <li>An account that is no way to a mule, such as an exempt provider, has many transfers with the payee: the search skips them
  *       all at once. If a sketch matches the account, each node first reads the flagged hub's transfers with that key, once, since
  *       two accounts may share a key.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.model.Event;
 import ringwatch.base.model.Evidence;
 import ringwatch.base.model.Flag;
@@ -75,6 +76,26 @@ class HubSurroundingsTest extends MuleStory {
         graph.announce();
 
         assertThat(check.filters().bytes()).isLessThan(flagged / 2);
+    }
+
+    @Test
+    @KnownBug(
+            value = "Every node reads a flagged hub's surroundings for itself, which times transfers out meanwhile",
+            failsWith = "questions of two nodes")
+    void twoNodesShareTheReading() {
+        long ofOne = questionsForAFlag();
+        graph.save(new Event.Flagged(Name.of("HUB"), Flag.MULE, true));
+        graph.start(newCheck(graph.edges()));
+        graph.settle();
+
+        assertThat(questionsForAFlag()).as("questions of two nodes").isLessThan(ofOne * 3 / 2);
+    }
+
+    private long questionsForAFlag() {
+        long before = graph.background().questions();
+        flag("HUB", Flag.MULE);
+        graph.settle();
+        return graph.background().questions() - before;
     }
 
     private void assertPath(String... accounts) {
