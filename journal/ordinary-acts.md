@@ -41,6 +41,7 @@ Taking the shops away made the tail longer at first, with up to 14 rounds. Their
 ### What is left
 
 - **The reading itself misses the target.** At full size and 30,000 a second, in one run that still waited 15 s, it timed out 17 percent from the first second, and ended after 60 to 95 s. We had guessed half a minute, and few timeouts. From then on all was normal under the flag, with 0.012 percent.
+  It took 1.1 cores of each machine, of which 1.65 were busy before, and the check loops waited four times as long for a core.
   Resting between waves cannot cure that: at a tenth of the pace it takes over ten minutes, in which either the mule is unflagged or the checks list links. The work has to shrink, so it has to be shared out. The wait of 50 s was not run at full size.
 - It is for flagged hubs of 500,000 transfers in all, and fewer on a small heap. Larger ones cost what they did, and so does a mule that grew past 20,000 while it was flagged, until its filter is next built or loaded.
 - The surroundings are not stored, so a node reads them again after each start.
