@@ -7,7 +7,7 @@ The sketch also let through each exempt shop that the mule had paid, so a check 
 
 **Fix.** Each node reads such a hub's neighbours by name, and marks whoever is linked to them. Only a payee that is marked has its links listed. [The decision](../../ordinary-acts.md) has the figures and what is left.
 
-**Tests.** `HubSurroundingsTest`, and `MuleOracleTest`, whose small hubs now have their surroundings read.
+**Tests.** `HubSurroundingsTest`, and `MuleOracleTest`, whose small hubs now have their surroundings read. Six of its 24 cases fail if those do not follow changes of links.
 The stories of costly checks in `FlaggedHubsTest` had relied on every check listing links. An exempt neighbour now makes their payees do so, with the same limits. `CrowdsTest` expects one question where it had two.
 
 **Cost.** The flag's request waits up to 50 s for that reading. It needs format 7.
