@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.model.Invariant;
+import ringwatch.base.model.Since;
 import ringwatch.base.wire.Codec;
 import ringwatch.base.wire.Formats;
 import ringwatch.base.wire.Weight;
@@ -45,7 +46,10 @@ public final class Questions implements Answers {
      *
      * @param weights of each value, in the lane of queries. They do not travel, since a reader sees each value's size
      */
-    record Slots(Kind[] kinds, @Nullable Object[] values, long @Nullable [] weights) {
+    record Slots(
+            Kind[] kinds,
+            @Nullable Object[] values,
+            @Since(7) long @Nullable [] weights) {
         static final Slots NONE = new Slots(new Kind[0], new Object[0], null);
 
         static Slots empty(Kind[] kinds, int size, Label label) {

@@ -269,7 +269,7 @@ class TwoNamesIT extends CaseworkStory {
 
     /** Gives the path of the case. */
     private static String report(Caller reporter, String id, String payee) {
-        (reporter == ben ? admin : reporter)
+        (reporter.equals(ben) ? admin : reporter)
                 .submit(Caller.transfer(id, "VICTIM-" + id, payee, "50"))
                 .ok();
         var answer = reporter.post("/v1/transfers/" + id + "/report", "{'why':'A scam'}");
