@@ -307,7 +307,4 @@ So a transfer takes 3 times its limit in time and 4 in processor time, and the l
 | The log's three trips | They are 39 of the mean transfer's 50 ms, and the check 6. So the p99 at 30,000 cannot fall to 85 ms without shorter trips |
 | A load waits for its slowest machine | 396 of 1,272 s. History does not wait for a node that falls behind, but the end of the load does |
 
-## The sixth question
-
-Does the mended rule for the heap end the false refusals at full size? What do a new admission, shorter trips and the compiler's settings each gain beside tunnels and busy hosts, against the code before them on the same machines?
-And which of a flag on a large account and a retention refuses transfers? The heap and the two acts need all the data, and the trips need 33 + 6 machines. We take those and five clients of eight cores, for about 50 minutes.
+[The runs for 0.5.0](where-the-time-goes-in-0.5.md) go on from here.
