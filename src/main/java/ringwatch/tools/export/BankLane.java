@@ -46,16 +46,6 @@ final class BankLane {
         }
     }
 
-    static final boolean SERIAL = Boolean.getBoolean("serial");
-    static final boolean EACH = Boolean.getBoolean("each");
-    static final java.util.concurrent.atomic.AtomicLongArray T = new java.util.concurrent.atomic.AtomicLongArray(6);
-
-    static long add(int phase, long sinceNanos) {
-        long now = System.nanoTime();
-        T.addAndGet(phase, now - sinceNanos);
-        return now;
-    }
-
     private final Shared shared;
     private final String bank;
     private final String replies;
@@ -137,23 +127,11 @@ final class BankLane {
             producer.initTransactions();
             topic.open(partitions);
             for (List<TransferBatch> answered = List.of(); !isStopped; ) {
-                long t = System.nanoTime();
                 var batches = topic.read(answered.isEmpty());
-                t = add(1, t);
                 batches.forEach(batch -> batch.send(shared.nodes.client(), bank));
                 write(producer, topic, answered);
-                t = add(2, t);
                 batches.forEach(batch -> awaitAnswers(batch, topic));
-                t = add(3, t);
-                if (SERIAL) {
-                    write(producer, topic, batches);
-                    var _ = add(2, t);
-                } else {
-                    answered = batches;
-                }
-                if (T.incrementAndGet(0) % 1000 == 0) {
-                    shared.log.say("turns/s=%.0f read=%.1f write=%.1f await=%.1f look=%.1f".formatted(1000e9/(System.nanoTime()-T.getAndSet(5,System.nanoTime())), T.getAndSet(1,0)/1e9, T.getAndSet(2,0)/1e9, T.getAndSet(3,0)/1e9, T.getAndSet(4,0)/1e9));
-                }
+                answered = batches;
             }
         } finally {
             producer.close(CLOSING);

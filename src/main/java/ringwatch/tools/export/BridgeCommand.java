@@ -28,8 +28,7 @@ public final class BridgeCommand extends Printing {
             "session.timeout.ms", "10000",
             "transaction.timeout.ms", "10000",
             "heartbeat.interval.ms", "1000",
-            "linger.ms", System.getProperty("linger", "0"),
-            "compression.type", System.getProperty("zip", "lz4"),
+            "linger.ms", "0",
             "retry.backoff.ms", "5",
             "fetch.max.wait.ms", "100",
             "metadata.max.age.ms", "5000");

@@ -35,7 +35,7 @@ final class TransferTopic implements AutoCloseable {
     private static final Duration IDLE = Duration.ofSeconds(1);
 
     /** Time for one fetch, which brings what has come since the last was answered. */
-    private static final Duration GATHERING = Duration.ofMillis(Long.getLong("gather", 2));
+    private static final Duration GATHERING = Duration.ofMillis(2);
 
     /** After so long a wait it looks at the topics, since the producer would have a deleted one made again. */
     private static final Duration LULL = Duration.ofMillis(100);
@@ -107,9 +107,8 @@ final class TransferTopic implements AutoCloseable {
         }
         consumer.resume(consumer.paused());
         long now = System.nanoTime();
-        if (BankLane.EACH || now - lookDueNanos >= 0 || now - beganNanos >= LULL.toNanos()) {
+        if (now - lookDueNanos >= 0 || now - beganNanos >= LULL.toNanos()) {
             requireTheSameTopics();
-            var _ = BankLane.add(4, now);
         }
         return read.entrySet().stream()
                 .map(each -> new TransferBatch(each.getKey(), each.getValue()))
