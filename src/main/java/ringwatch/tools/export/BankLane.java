@@ -119,7 +119,7 @@ final class BankLane {
                 || (cause instanceof AuthorizationException && !(cause instanceof TopicAuthorizationException));
     }
 
-    /** The next requests go before the last replies, so that the cluster works while Kafka does. */
+    /** Replies go at once. But a lane that is behind first sends its next requests, so that the cluster works while Kafka does. */
     private void answerFromTheGroupsOffsets() {
         var producer = newProducer();
         try (var topic = new TransferTopic(settings, shared.admin, replies, shared.log)) {
@@ -127,7 +127,8 @@ final class BankLane {
             producer.initTransactions();
             topic.open(partitions);
             for (List<TransferBatch> answered = List.of(); !isStopped; ) {
-                var batches = topic.read(answered.isEmpty());
+                boolean readsNow = answered.isEmpty() || topic.isBehind();
+                var batches = readsNow ? topic.read(answered.isEmpty()) : List.<TransferBatch>of();
                 batches.forEach(batch -> batch.send(shared.nodes.client(), bank));
                 write(producer, topic, answered);
                 batches.forEach(batch -> awaitAnswers(batch, topic));

@@ -23,12 +23,15 @@ public final class BridgeCommand extends Printing {
     /** A longer refusal or outage comes back to the bridge, which logs it and tries again. */
     private static final Duration RETRY_FOR = Duration.ofSeconds(10);
 
-    /** A dead bridge's partitions and its open transaction wait for the first two. Topics of new banks wait for the last. */
+    /**
+     * A dead bridge's partitions and its open transaction wait for the first two. Topics of new banks wait for the last. Replies
+     * linger only until their commit, which sends them as one request.
+     */
     private static final Map<String, String> TUNING = Map.of(
             "session.timeout.ms", "10000",
             "transaction.timeout.ms", "10000",
             "heartbeat.interval.ms", "1000",
-            "linger.ms", "0",
+            "linger.ms", "1000",
             "retry.backoff.ms", "5",
             "fetch.max.wait.ms", "100",
             "metadata.max.age.ms", "5000");

@@ -63,6 +63,7 @@ final class TransferTopic implements AutoCloseable {
     private String name = "";
     private String id = "";
     private long lookDueNanos;
+    private boolean isBehind;
     private Damage damage = new Damage(new TopicPartition("", 0), 0, 0);
 
     TransferTopic(Map<String, Object> settings, Admin admin, String replies, Log log) {
@@ -89,7 +90,8 @@ final class TransferTopic implements AutoCloseable {
         var read = new LinkedHashMap<TopicPartition, List<TransferRecord>>();
         long beganNanos = System.nanoTime();
         long endNanos = beganNanos + (mayWait ? IDLE : GATHERING).toNanos();
-        for (long bytes = 0; bytes < MAX_BYTES; ) {
+        long bytes = 0;
+        while (bytes < MAX_BYTES) {
             var records = poll(Duration.ofNanos(Math.max(0, endNanos - System.nanoTime())));
             if (records.isEmpty()) {
                 break;
@@ -105,6 +107,7 @@ final class TransferTopic implements AutoCloseable {
                 }
             }
         }
+        isBehind = bytes >= MAX_BYTES || !consumer.paused().isEmpty();
         consumer.resume(consumer.paused());
         long now = System.nanoTime();
         if (now - lookDueNanos >= 0 || now - beganNanos >= LULL.toNanos()) {
@@ -113,6 +116,11 @@ final class TransferTopic implements AutoCloseable {
         return read.entrySet().stream()
                 .map(each -> new TransferBatch(each.getKey(), each.getValue()))
                 .toList();
+    }
+
+    /** Whether the last read was full. */
+    boolean isBehind() {
+        return isBehind;
     }
 
     OffsetAndMetadata offsetAfter(TransferRecord record) {
