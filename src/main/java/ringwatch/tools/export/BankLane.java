@@ -32,6 +32,7 @@ final class BankLane {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration PAUSE_IN_A_REBALANCE = Duration.ofMillis(50);
     private static final Duration COMPLAIN_EVERY = Duration.ofMinutes(1);
+    private static final int TRIPS_OF_A_COMMIT = 4;
 
     /** @param failure the first that concerns all banks */
     record Shared(
@@ -53,6 +54,7 @@ final class BankLane {
     private final Map<String, Object> settings;
     private volatile ConsumerGroupMetadata membership;
     private volatile boolean isStopped;
+    private long tripNanos;
     private long complainedNanos = System.nanoTime() - COMPLAIN_EVERY.toNanos();
 
     private BankLane(Shared shared, String topic, Set<TopicPartition> partitions, ConsumerGroupMetadata membership) {
@@ -128,7 +130,7 @@ final class BankLane {
             topic.open(partitions);
             for (List<TransferBatch> answered = List.of(); !isStopped; ) {
                 boolean readsNow = answered.isEmpty() || topic.isBehind();
-                var batches = readsNow ? topic.read(answered.isEmpty()) : List.<TransferBatch>of();
+                var batches = readsNow ? topic.read(answered.isEmpty(), tripNanos) : List.<TransferBatch>of();
                 batches.forEach(batch -> batch.send(shared.nodes.client(), bank));
                 write(producer, topic, answered);
                 batches.forEach(batch -> awaitAnswers(batch, topic));
@@ -169,8 +171,10 @@ final class BankLane {
                 });
                 offsets.put(batch.partition(), topic.offsetAfter(batch.last()));
             }
+            long beganNanos = System.nanoTime();
             producer.sendOffsetsToTransaction(offsets, membership);
             producer.commitTransaction();
+            tripNanos = (System.nanoTime() - beganNanos) / TRIPS_OF_A_COMMIT;
         } catch (KafkaException e) {
             var refusal = new Setback(replies + " refuses a reply: " + Objects.requireNonNullElse(e.getCause(), e));
             refusal.initCause(e);

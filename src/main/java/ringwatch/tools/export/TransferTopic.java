@@ -34,8 +34,8 @@ final class TransferTopic implements AutoCloseable {
     private static final int MAX_BYTES = 4 << 20;
     private static final Duration IDLE = Duration.ofSeconds(1);
 
-    /** Time for one fetch, which brings what has come since the last was answered. */
-    private static final Duration GATHERING = Duration.ofMillis(2);
+    private static final Duration LEAST_GATHERING = Duration.ofMillis(2);
+    private static final Duration MOST_GATHERING = Duration.ofMillis(25);
 
     /** After so long a wait it looks at the topics, since the producer would have a deleted one made again. */
     private static final Duration LULL = Duration.ofMillis(100);
@@ -86,17 +86,19 @@ final class TransferTopic implements AutoCloseable {
         }
     }
 
-    List<TransferBatch> read(boolean mayWait) {
+    /** The consumer fetched ahead a turn ago. So it gathers for one more trip to the brokers, which brings what has come since. */
+    List<TransferBatch> read(boolean mayWait, long tripNanos) {
+        long gatheringNanos = Math.clamp(isBehind ? 0 : tripNanos, LEAST_GATHERING.toNanos(), MOST_GATHERING.toNanos());
         var read = new LinkedHashMap<TopicPartition, List<TransferRecord>>();
         long beganNanos = System.nanoTime();
-        long endNanos = beganNanos + (mayWait ? IDLE : GATHERING).toNanos();
+        long endNanos = beganNanos + (mayWait ? IDLE.toNanos() : gatheringNanos);
         long bytes = 0;
         while (bytes < MAX_BYTES) {
             var records = poll(Duration.ofNanos(Math.max(0, endNanos - System.nanoTime())));
             if (records.isEmpty()) {
                 break;
             }
-            endNanos = Math.min(endNanos, System.nanoTime() + GATHERING.toNanos());
+            endNanos = Math.min(endNanos, System.nanoTime() + gatheringNanos);
             for (var record : records) {
                 var partition = new TopicPartition(name, record.partition());
                 var ofPartition = read.computeIfAbsent(partition, _ -> new ArrayList<>());
