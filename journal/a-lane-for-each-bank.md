@@ -42,11 +42,10 @@ Our first version sought to the same offset to read it again. The client's sourc
 | 30,000 | Shared | 123, 131, 131 | 258, 324, 320 | 44, 42, 44 |
 | 30,000 | Lanes | 170, 164, 169 | 248, 247, 247 | 98, 99, 95 |
 
-So the median rose by 40 to 50 ms, and the bridge takes over twice the processor time. Neither grows much with the rate, which points to the forty streams of transactions and look-ups. We took no profile. One look-up for all lanes is the first thing to try.
+So the median rose by 40 to 50 ms, and the bridge takes over twice the processor time. Neither grows much with the rate, which points to the forty streams of transactions and look-ups. We took no profile. [The bridge's turn](the-bridges-turn.md) has the sequel, which also ends the look-up after each read.
 
 ## What is left
 
 - The id comes from any broker. If that one lags by the milliseconds of a deletion, some of the new topic's records get two replies. None is lost.
 - A single record that unpacks to more than the heap stops its own bank for good. That was not tried.
 - A topic that is deleted while no bridge runs leaves no trace of its unread records.
-- The bridge still reads the list of nodes only at its start.

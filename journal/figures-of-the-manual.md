@@ -293,7 +293,7 @@ On one machine, with one broker and everything on 12 cores, in one run each:
 
 The bridge took about one core. 150 ms from topic to topic is not promised, and 30,000 a second has not been run with real nodes.
 
-`BridgeBenchmark` starts a broker and a bridge, and sends harmless transfers of 40 banks from topic to topic, and then over HTTP. Leave out `DIR` to have a stand-in approve everything at once.
+`BridgeBenchmark` starts a broker and a bridge, and sends harmless transfers of 40 banks from topic to topic, and then over HTTP. Leave out `DIR` to have a stand-in approve everything after 20 ms. It took no time in the run above.
 
 ```sh
 mvn -q test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath

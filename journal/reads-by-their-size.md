@@ -33,7 +33,7 @@ Within the hour an independent tester (a model) had a bank's feed refused for go
 
 ## Cost
 
-Each answer to a query is encoded twice more, and each scanned item once more. Checks and their questions are not weighed.
+Each answer to a query is encoded twice more, and each scanned item once more. Checks and their questions are not weighed. [Later](the-ways-against-0.4.0.md#weighing-a-querys-answers) one of the two went.
 
 ## What is left
 

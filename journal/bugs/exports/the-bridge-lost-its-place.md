@@ -10,4 +10,4 @@
 
 **Test.** Three stories of `BrokenTopicsIT`.
 
-**Cost.** One description of two topics for each batch.
+**Cost.** One description of two topics for each batch, until [a later change](../../the-bridges-turn.md).
