@@ -10,7 +10,7 @@ import ringwatch.base.loop.Nanos;
  */
 final class Allowance {
     /** A check with more is in no danger, however much is left. */
-    private static final long MOST_SLACK_NANOS = Nanos.millis(60);
+    private static final long MOST_SLACK_NANOS = Nanos.millis(80);
 
     private final long price;
     private final int mostSaved;

@@ -27,11 +27,8 @@ public final class Shards {
     /** A loop with less queue than this counts as free. */
     public static final long FREE_NANOS = Nanos.micros(400);
 
-    /**
-     * An urgent message and its answer wait for no tick, which lets links rest long for all the others. Each takes a packet, and a busy
-     * node spends all that it may: see journal/the-price-of-urgency.md.
-     */
-    private static final int URGENT_PER_SECOND = 450;
+    /** An urgent message and its answer wait for no tick, which lets links rest long for all the others. Each takes a packet. */
+    private static final int URGENT_PER_SECOND = 900;
 
     private static final int URGENT_SAVED = 360;
 

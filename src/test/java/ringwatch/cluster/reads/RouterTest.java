@@ -316,14 +316,14 @@ class RouterTest {
             }
         });
         for (int i = 0; i < 20_000; i++) {
-            leftMillis[0] = i % 10 == 0 ? 20 : i % 10 == 1 ? -5 : 50;
+            leftMillis[0] = i % 10 == 0 ? 20 : i % 10 == 1 ? -5 : 70;
             var job = new Job(0);
             job.dueBy(fleet.clock.nowNanos() + Nanos.millis(leftMillis[0]));
             ask(job, Lane.QUICK);
             fleet.clock.runFor(Nanos.micros(500));
         }
 
-        assertThat(urgent).hasSizeBetween(4500, 4860).doesNotContain(-5L);
+        assertThat(urgent).hasSizeBetween(9000, 9360).doesNotContain(-5L);
         assertThat(urgent).filteredOn(millis -> millis == 20).hasSize(2000);
     }
 
@@ -456,7 +456,7 @@ class RouterTest {
     private Job oldJob() {
         var job = new Job(0);
         asker.shards.quick().getFirst().run(job, _ -> {});
-        fleet.run(70);
+        fleet.run(50);
         return job;
     }
 

@@ -7,7 +7,7 @@ import java.util.PriorityQueue;
 final class ModelledTime {
     /** As a courier's, which goes to the checks with the least slack. It is counted in questions, of which a message has about 1.3. */
     final class Allowance {
-        private static final double MOST_SLACK = 60;
+        private static final double MOST_SLACK = 80;
 
         private final double perMilli;
         private final double mostSaved;
@@ -27,7 +27,7 @@ final class ModelledTime {
         }
     }
 
-    private static final double URGENT_FOR_A_CHECK = 0.33;
+    private static final double URGENT_FOR_A_CHECK = 0.65;
     private static final double EARLY_HEDGES_FOR_A_CHECK = 0.12;
 
     private record Event(double at, long number, Runnable task) {}
