@@ -140,7 +140,7 @@ public final class NodeJvm {
                 // them
                 // away. See journal/compiling-in-smaller-pieces.md.
                 "-XX:InlineSmallCode=1000",
-                "-XX:FreqInlineSize=100",
+                "-XX:FreqInlineSize=150",
                 // Branches are counted even while that compiler is behind, as it is all through the rehearsal.
                 "-XX:Tier3DelayOn=100000",
                 // A thread that one compiler started for the other would inherit its priority.
