@@ -34,6 +34,13 @@ None timed out. Processor time is about 4 percent higher, and for NDJSON of 100 
 
 Of 19 reads, among them the feeds with 1 and 10,000 items, the queues and a case's file, only `neighbours` took longer, 103 ms against 78. The machine's load differed, so that shows only that none is several times slower.
 
+## Late releases
+
+These are not compared. `bench/late_releases.py one` ran right after the largest requests above. It ended with "No release" at its first payment in one run of 0.4.0, and in all three of the new code. We had cut its message short, so we do not know whether that payment had timed out at all.
+The two other runs of 0.4.0 had medians of 17 and 38 ms. On a new cluster with busy cores, the new code released six of six, with a median of 219 ms. Two more such runs had not ended when we stopped them.
+
+`bench/costs` was not run.
+
 ## Weighing a query's answers
 
 Five nodes served pages of 10,000 from four feeds, two queues and the changes for 40 s, under a flight recording. [Weighing](reads-by-their-size.md) had 207 of the query loops' 702 samples: half where an answer is made, and half where it arrives. A third of it was the search for the oldest format that holds the value.
