@@ -62,89 +62,6 @@ public final class FeedServer {
     @WireId(205)
     record Fetched(long after, ReplicatedLog.Span span, long term, int leader) {}
 
-    /** An entry that is not committed yet. The reader only keeps it. */
-    @WireId(390)
-    record Coming(ReplicatedLog.Entry entry) {}
-
-    /** Part of a stream whose entries have all come before, and are named without their bytes. */
-    @WireId(391)
-    record Came(Fetched hollow) {}
-
-    private static final class Pending {
-        long term;
-        byte @Nullable [] frame;
-        ReplicatedLog.@Nullable State state;
-        final java.util.BitSet sentTo = new java.util.BitSet();
-    }
-
-    private final TreeMap<Long, Pending> pending = new TreeMap<>();
-    private volatile Runnable afterServing = () -> {};
-
-    public void afterServing(Runnable task) {
-        afterServing = task;
-    }
-
-    public boolean hasReaders() {
-        return hasReaders;
-    }
-
-    private void prepare(ReplicatedLog.State state) {
-        long mode = ringwatch.base.loop.Try.get("feed", 0);
-        long committed = log.committed();
-        pending.headMap(committed - 8).clear();
-        if (mode == 0 || streams.isEmpty() || !state.counts()) {
-            return;
-        }
-        for (long after = Math.max(committed, pending.isEmpty() ? 0 : pending.lastKey()); ; after++) {
-            var entry = log.pendingAfter(after).orElse(null);
-            if (entry == null || entry.bytes().length > 100_000) {
-                return;
-            }
-            var next = new Pending();
-            next.term = entry.term();
-            next.state = state;
-            pending.put(entry.index(), next);
-            var frame = mesh.frame(mode == 2 ? new Coming(entry) : new Fetched(after, new ReplicatedLog.Entries(java.util.List.of(entry), entry.index(), 0), state.term(), state.leader()));
-            if (entry.bytes().length >= Compressed.LEAST_BYTES && streams.size() >= Compressed.FEWEST_READERS) {
-                frame = mesh.frame(Compressed.of(frame));
-            }
-            if (mode == 2) {
-                for (var stream : streams.entrySet()) {
-                    if (stream.getValue().hasRoom() && !stream.getValue().isBulk && stream.getValue().through >= committed - 2) {
-                        mesh.sendFrame(stream.getKey(), frame, Transport.Way.AT_ONCE);
-                        next.sentTo.set(stream.getKey());
-                    }
-                }
-            } else {
-                next.frame = frame;
-            }
-        }
-    }
-
-    private byte @Nullable [] prepared(int reader, News news, ReplicatedLog.State state) {
-        if (!(news.span instanceof ReplicatedLog.Entries span) || span.entries().isEmpty() || pending.isEmpty()) {
-            return null;
-        }
-        for (var entry : span.entries()) {
-            var known = pending.get(entry.index());
-            if (known == null || known.term != entry.term()) {
-                return null;
-            } else if (known.frame != null && span.through() == news.after + 1 && state.equals(known.state)) {
-                return known.frame;
-            } else if (!known.sentTo.get(reader)) {
-                return null;
-            }
-        }
-        if (news.hollow == null) {
-            var named = new java.util.ArrayList<ReplicatedLog.Entry>();
-            for (var entry : span.entries()) {
-                named.add(new ReplicatedLog.Entry(entry.index(), entry.term(), new byte[0]));
-            }
-            news.hollow = mesh.frame(new Came(new Fetched(news.after, new ReplicatedLog.Entries(named, span.through(), span.previousTerm()), state.term(), state.leader())));
-        }
-        return news.hollow;
-    }
-
     /** The answer to a watch, with the end and the size of the first span that a fetch would bring. */
     @WireId(206)
     record Ahead(long through, int bytes) {}
@@ -164,7 +81,6 @@ public final class FeedServer {
         final int bytes;
         private byte @Nullable [] frame;
         private byte @Nullable [] compressed;
-        byte @Nullable [] hollow;
 
         News(long after, ReplicatedLog.Span span) {
             this.after = after;
@@ -228,10 +144,7 @@ public final class FeedServer {
         this.mesh = mesh;
         this.log = log;
         this.recent = recent;
-        this.serving = new Coalescer(loop, 0, () -> {
-            serve();
-            prepare(log.state());
-        });
+        this.serving = new Coalescer(loop, 0, this::serve);
         recent.onChange(this::wake);
         mesh.listen(Fetch.class, loop, this::onRequest);
         mesh.listen(Confirm.class, loop, this::onRequest);
@@ -247,7 +160,7 @@ public final class FeedServer {
      */
     public void onLogChanged(Runnable ownReading) {
         wake();
-        if (readers.length == 0 || ringwatch.base.loop.Try.get("order", 1) == 0) {
+        if (readers.length == 0) {
             ownReading.run();
         } else {
             loop.execute(ownReading);
@@ -329,10 +242,7 @@ public final class FeedServer {
                 return false;
             }
             boolean pays = news.bytes >= Compressed.LEAST_BYTES && streams.size() >= Compressed.FEWEST_READERS;
-            var frame = prepared(reader, news, state);
-            if (frame == null) {
-                frame = stream.mayCompress && pays ? news.compressed(state) : news.frame(state);
-            }
+            var frame = stream.mayCompress && pays ? news.compressed(state) : news.frame(state);
             mesh.sendFrame(reader, frame, stream.isBulk ? Transport.Way.LARGE : Transport.Way.AT_ONCE);
             if (!(news.span instanceof ReplicatedLog.Entries entries)) {
                 return false;

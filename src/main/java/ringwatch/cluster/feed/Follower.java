@@ -139,14 +139,6 @@ public final class Follower {
         this.source = new FeedSource(loop, mesh, log, ledger, presence, leadership, () -> through, this::isBackedUp);
         this.copyDueNanos = loop.nowNanos();
         mesh.listen(FeedServer.Fetched.class, loop, this::onFetched);
-        mesh.listen(FeedServer.Coming.class, loop, (_, next) -> {
-            coming.headMap(through + 1).clear();
-            coming.put(next.entry().index(), next.entry());
-            while (coming.size() > 64) {
-                coming.pollFirstEntry();
-            }
-        });
-        mesh.listen(FeedServer.Came.class, loop, this::onCame);
         mesh.listen(Compressed.class, Codec.of(Compressed.class), (from, packed) -> mesh.receive(from, packed.frame()));
         mesh.listen(CatchUpServer.Pulled.class, loop, (from, pulled) -> {
             onFetched(from, pulled.fetched());
@@ -233,22 +225,6 @@ public final class Follower {
         } else if (take(mesh.self(), through, span)) {
             reading.request();
         }
-    }
-
-    private final java.util.TreeMap<Long, ReplicatedLog.Entry> coming = new java.util.TreeMap<>();
-
-    private void onCame(int from, FeedServer.Came came) {
-        var hollow = came.hollow();
-        var span = (ReplicatedLog.Entries) hollow.span();
-        var entries = new ArrayList<ReplicatedLog.Entry>();
-        for (var named : span.entries()) {
-            var entry = named.index() <= through ? named : coming.get(named.index());
-            if (entry == null || entry.term() != named.term()) {
-                return;
-            }
-            entries.add(entry);
-        }
-        onFetched(from, new FeedServer.Fetched(hollow.after(), new ReplicatedLog.Entries(entries, span.through(), span.previousTerm()), hollow.term(), hollow.leader()));
     }
 
     private void onFetched(int from, FeedServer.Fetched fetched) {

@@ -131,7 +131,7 @@ public final class HandOver {
             LOG.info("Passing the lead on, since this node {}", whyItPasses());
             triedNanos = now;
             log.handOver(successor());
-        } else if (isWanted && ringwatch.base.loop.Try.get("stay", 0) == 0 && state.leader() != self && couldLead()) {
+        } else if (isWanted && state.leader() != self && couldLead()) {
             LOG.warn(
                     "Taking the lead from node {}, since the nodes' batches come back slowly or not at all",
                     state.leader());

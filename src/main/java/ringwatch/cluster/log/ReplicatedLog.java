@@ -1,7 +1,6 @@
 package ringwatch.cluster.log;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
@@ -67,11 +66,6 @@ public interface ReplicatedLog {
 
     /** Reads committed entries: about {@code maxBytes} of them, and at least one if there is one. */
     Span read(long afterIndex, int maxBytes);
-
-    /** The entry after a recent index, if this member has it on disk and does not know it to be committed. It may yet be lost. */
-    default Optional<Entry> pendingAfter(long index) {
-        return Optional.empty();
-    }
 
     /** How far this member could be read. */
     long committed();

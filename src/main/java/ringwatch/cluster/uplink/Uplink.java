@@ -30,7 +30,6 @@ public final class Uplink {
     private final Loop loop;
     private final Detours detours;
     private final long gapNanos;
-    private final long patienceNanos;
     private final Coalescer sending;
     private final Coalescer reporting;
     private final Coalescer hastening;
@@ -49,8 +48,7 @@ public final class Uplink {
         this.detours = detours;
         this.gapNanos = gapNanos;
         this.sending = new Coalescer(loop, patienceNanos, this::send);
-        this.reporting = new Coalescer(loop, 0, this::report);
-        this.patienceNanos = patienceNanos;
+        this.reporting = patienceNanos > gapNanos ? new Coalescer(loop, 0, this::report) : sending;
         this.hastening = new Coalescer(loop, HASTE_GAP_NANOS, sending::requestNow);
         this.sentNanos = loop.nowNanos() - gapNanos;
     }
@@ -103,7 +101,7 @@ public final class Uplink {
     }
 
     private void report() {
-        if (loop.nowNanos() - sentNanos >= 1000 * ringwatch.base.loop.Try.get("least", gapNanos / 1000)) {
+        if (loop.nowNanos() - sentNanos >= gapNanos) {
             sending.requestNow();
         } else {
             sending.request();
@@ -111,7 +109,6 @@ public final class Uplink {
     }
 
     private void send() {
-        sending.setGap(1000 * ringwatch.base.loop.Try.get("patience", ringwatch.base.loop.Try.get("gap", patienceNanos / 1500) * 3 / 2));
         sentNanos = loop.nowNanos();
         isGathering = true;
         sources.forEach(Runnable::run);

@@ -53,7 +53,6 @@ public final class Sequencer {
     private final Queue<Arrived> arrived = new ConcurrentLinkedQueue<>();
 
     private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
-    private long triedLead = -1;
     private long waitingBytes;
     private long appendedNanos;
     private boolean isBulk;
@@ -97,12 +96,7 @@ public final class Sequencer {
 
     /** Half as many entries cost every node fewer packets, syncs and wake-ups. */
     public void setSparing(boolean isSparing) {
-        appending.setGap(1000 * ringwatch.base.loop.Try.get("gap", (isSparing ? 2 * gapNanos : gapNanos) / 1000));
-        long wanted = ringwatch.base.loop.Try.get("lead", -1);
-        if (wanted != triedLead && leads() && wanted >= 0 && wanted != self) {
-            log.handOver((int) wanted);
-        }
-        triedLead = wanted;
+        appending.setGap(isSparing ? 2 * gapNanos : gapNanos);
     }
 
     public void propose(Proposal proposal) {

@@ -226,11 +226,6 @@ final class Appender extends LogAppenderBase {
         } else if (isNews
                 && getRaftLog().getFlushIndex() >= uncommitted
                 && all.enoughHold(uncommitted, getServer().getRaftConf())) {
-            var conf = getServer().getRaftConf();
-            if (ringwatch.base.loop.Try.get("direct", 0) > 0 && uncommitted > start + 1 && conf.getLogEntryIndex() < uncommitted - 1 && conf.getPreviousPeers().isEmpty()) {
-                all.sure = new Place(term, uncommitted);
-                all.all().forEach(Appender::send);
-            }
             getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
     }
@@ -333,7 +328,7 @@ final class Appender extends LogAppenderBase {
     }
 
     private long committed() {
-        return Math.max(getRaftLog().getLastCommittedIndex(), all.sure.term() == term ? all.sure.index() : -1);
+        return getRaftLog().getLastCommittedIndex();
     }
 
     /** Ratis may end the term, or close the log, in the middle of a step. */

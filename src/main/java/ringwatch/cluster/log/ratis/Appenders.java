@@ -12,8 +12,6 @@ final class Appenders {
     private final List<Appender> running = new CopyOnWriteArrayList<>();
     private final AtomicBoolean woken = new AtomicBoolean();
 
-    Place sure = Place.NOWHERE;
-
     Appenders(Context context) {
         this.context = context;
     }

@@ -99,7 +99,6 @@ final class Inbox {
                     case Message.RollCall _ ->
                         new Message.Present(context.incarnations().present());
                     case Message.Ping _ -> YES;
-                    case Message.Synced(var through) -> onSynced(from, through);
                     default -> throw new RaftException("That is no call");
                 });
     }
@@ -128,14 +127,6 @@ final class Inbox {
         } else {
             answer = appendInOrder(request)
                     .thenApply(reply -> answer(reply, Math.min(agreed, log.getFlushIndex()), lastIndex));
-            if (ringwatch.base.loop.Try.get("learn", 0) > 0) {
-                answer = answer.thenApply(said -> {
-                    if (said instanceof Message.Holds(long through)) {
-                        context.loop().execute(() -> tellSynced(from, new Place(commit.term(), through)));
-                    }
-                    return said;
-                });
-            }
         }
         onCommit(commit);
         standOnlyIfSeated();
@@ -143,50 +134,6 @@ final class Inbox {
             stopIfDiskFailed(failure);
             showCommit(log);
         });
-    }
-
-    private final java.util.Map<Integer, Place> synced = new java.util.HashMap<>();
-    private Seating seating = new Seating(-2, List.of(), List.of());
-
-    private Seating seating() throws IOException {
-        var conf = division().getRaftConf();
-        if (conf.getLogEntryIndex() != seating.index()) {
-            seating = Seating.of(conf);
-        }
-        return seating;
-    }
-
-    void tellSynced(int leader, Place through) {
-        try {
-            for (var seat : seating().current()) {
-                if (seat.node() != leader && seat.node() != context.node()) {
-                    peers.link(seat).tell(new Message.Synced(through));
-                }
-            }
-            onSynced(context.node(), through);
-        } catch (IOException | IllegalStateException _) {
-            // Closing.
-        }
-    }
-
-    /** For an experiment only: it does not allow for old disks. */
-    private Message onSynced(int from, Place through) throws IOException {
-        synced.put(from, through);
-        var seats = seating();
-        var log = division().getRaftLog();
-        if (through.index() <= committed.get() || !seats.previous().isEmpty() || division().getInfo().isLeader()) {
-            return YES;
-        }
-        int holders = 0;
-        for (var seat : seats.current()) {
-            var theirs = synced.get(seat.node());
-            holders += theirs != null && theirs.term() == through.term() && theirs.index() >= through.index() ? 1 : 0;
-        }
-        if (holders >= Seating.majorityOf(seats.current()) && seats.index() < committed.get() && log.contains(through.toTermIndex())) {
-            committed.set(through.index());
-            showCommit(log);
-        }
-        return YES;
     }
 
     private AppendEntriesRequestProto request(int from, Message.Append append, List<LogEntryProto> entries) {

@@ -90,7 +90,4 @@ sealed interface Message {
     /** None if the member has no sound copy of the first. They need not be committed. It {@code agrees} if it has those around them too. */
     @Since(5)
     record Fetched(List<byte[]> entries, boolean agrees) implements Message {}
-
-    @Since(7)
-    record Synced(Place through) implements Message {}
 }

@@ -51,7 +51,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private volatile LeaderDuties.Named named = new LeaderDuties.Named(0, List.of(), new Sites(List.of()));
 
     /** What the listener was last told of. */
-    private record Shown(long commit, long synced, State state) {}
+    private record Shown(long commit, State state) {}
 
     private RatisLog(
             ClusterConfig config,
@@ -185,16 +185,6 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             }
         }
         return new Entries(List.of(), afterIndex);
-    }
-
-    @Override
-    public Optional<Entry> pendingAfter(long index) {
-        var running = keeper.replica();
-        try {
-            return running == null ? Optional.empty() : running.pendingAfter(index);
-        } catch (IllegalStateException closed) {
-            return Optional.empty();
-        }
     }
 
     @Override
@@ -335,7 +325,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void show() {
-        var now = new Shown(committed(), ringwatch.base.loop.Try.get("feed", 0) > 0 ? progress().orElse(0) : 0, state());
+        var now = new Shown(committed(), state());
         if (!now.equals(shown.getAndSet(now))) {
             listener.run();
         }

@@ -73,20 +73,6 @@ final class Replica implements AutoCloseable {
             server.start();
             var replica = new Replica(context, server, peers);
             replica.rpc().inbox().standOnlyIfSeated();
-            var worker = Fields.get(division.getRaftLog(), "fileLogWorker");
-            var usual = (Runnable) Fields.get(worker, "submitUpdateCommitEvent");
-            Fields.set(worker, "submitUpdateCommitEvent", (Runnable) () -> {
-                if (ringwatch.base.loop.Try.get("learn", 0) > 0 && division.getInfo().isLeader()) {
-                    context.loop().execute(() -> {
-                        var log = division.getRaftLog();
-                        var place = log.isOpened() ? placeOf(division, log.getFlushIndex()) : null;
-                        if (place != null && replica.leads() && place.term() == division.getInfo().getCurrentTerm()) {
-                            replica.rpc().inbox().tellSynced(context.node(), place);
-                        }
-                    });
-                }
-                usual.run();
-            });
             return replica;
         } catch (IOException | RuntimeException e) {
             server.close();
@@ -202,17 +188,6 @@ final class Replica implements AutoCloseable {
             through++;
         }
         return span(afterIndex, entries, through);
-    }
-
-    Optional<ReplicatedLog.Entry> pendingAfter(long index) {
-        var log = log();
-        var entry = index < log.getLastCommittedIndex() || index >= log.getFlushIndex()
-                ? null
-                : context.reader().read(log, index + 1);
-        return entry == null || !entry.hasStateMachineLogEntry()
-                ? Optional.empty()
-                : Optional.of(new ReplicatedLog.Entry(
-                        entry.getIndex(), entry.getTerm(), entry.getStateMachineLogEntry().getLogData().toByteArray()));
     }
 
     private ReplicatedLog.Entries span(long afterIndex, List<ReplicatedLog.Entry> entries, long through) {
