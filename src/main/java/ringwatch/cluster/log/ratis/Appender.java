@@ -63,6 +63,7 @@ final class Appender extends LogAppenderBase {
     private long unansweredWeight;
     private long endAtLastSend;
     private long toldCommit = RaftLog.INVALID_LOG_INDEX;
+    private long toldSynced;
     private boolean awaitsHeartbeat;
     private boolean isBusyAside;
 
@@ -94,10 +95,23 @@ final class Appender extends LogAppenderBase {
                     && next() < getRaftLog().getNextIndex()) {
                 sendEntries();
             }
+            tellSynced();
             if (inStep && Math.min(committed(), next() - 1) > toldCommit) {
                 peers.link(seat).tell(commitThrough(next() - 1, false));
             }
         });
+    }
+
+    /** Until the term's first entry is committed, the flush index may count entries that were cut off. */
+    private void tellSynced() {
+        long synced = Math.min(getRaftLog().getFlushIndex(), next() - 1);
+        if (inStep && committed() >= start && synced > Math.max(toldSynced, committed()) && !stopped) {
+            toldSynced = synced;
+            peers.tell(
+                    seat,
+                    new Message.Synced(
+                            new Place(term, synced), context.incarnations().present()));
+        }
     }
 
     void tick() {

@@ -5,6 +5,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /** A leader's streams to its followers. One wake-up of the loop serves them all. Any thread may call. */
 final class Appenders {
@@ -25,7 +26,19 @@ final class Appenders {
         running.remove(appender);
     }
 
-    /** The log has grown, or more of it is committed. */
+    /** Once the server has started. Ratis tells only itself of a sync. */
+    void wakeAtEachSync(RaftLog log) {
+        var worker = Fields.get(log, "fileLogWorker");
+        var ratis = (Runnable) Fields.get(worker, "submitUpdateCommitEvent");
+        Fields.set(worker, "submitUpdateCommitEvent", (Runnable) () -> {
+            if (!running.isEmpty()) {
+                wake();
+            }
+            ratis.run();
+        });
+    }
+
+    /** The log has grown, or more of it is synced or committed. */
     void wake() {
         if (woken.compareAndSet(false, true)) {
             context.loop().execute(() -> {

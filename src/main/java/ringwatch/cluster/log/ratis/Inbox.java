@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.RaftException;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -44,6 +45,8 @@ final class Inbox {
     private final TrimPoint trimPoint;
     private final RaftServer server;
     private final Rivals rivals;
+    private final Holders holders;
+    private @Nullable Seated lastSeen;
     private final Object order = new Object();
 
     /** Guarded by {@link #order}. */
@@ -60,6 +63,8 @@ final class Inbox {
 
     private final AtomicBoolean wasAskedToVote = new AtomicBoolean();
 
+    private record Seated(RaftConfiguration configuration, Seating seating) {}
+
     Inbox(Context context, Gate gate, MemberLinks peers, TrimPoint trimPoint, RaftServer server) {
         this.peers = peers;
         this.context = context;
@@ -67,6 +72,7 @@ final class Inbox {
         this.trimPoint = trimPoint;
         this.server = server;
         rivals = new Rivals(context.timers());
+        holders = new Holders(context.incarnations()::isLatest);
     }
 
     /** On the loop. */
@@ -98,6 +104,7 @@ final class Inbox {
                     case Message.Ask ask -> new Message.Reported(report(from, ask));
                     case Message.RollCall _ ->
                         new Message.Present(context.incarnations().present());
+                    case Message.Synced word -> onSynced(from, word);
                     case Message.Ping _ -> YES;
                     default -> throw new RaftException("That is no call");
                 });
@@ -127,6 +134,7 @@ final class Inbox {
         } else {
             answer = appendInOrder(request)
                     .thenApply(reply -> answer(reply, Math.min(agreed, log.getFlushIndex()), lastIndex));
+            var _ = answer.thenAcceptAsync(said -> tellFollowers(from, commit.term(), said), context.loop());
         }
         onCommit(commit);
         standOnlyIfSeated();
@@ -134,6 +142,50 @@ final class Inbox {
             stopIfDiskFailed(failure);
             showCommit(log);
         });
+    }
+
+    private void tellFollowers(int leader, long term, Message answer) {
+        try {
+            if (answer instanceof Message.Holds(long through)) {
+                var word = new Message.Synced(
+                        new Place(term, through), context.incarnations().present());
+                for (var seat : seating().current()) {
+                    if (seat.node() != leader && seat.node() != context.node()) {
+                        peers.tell(seat, word);
+                    }
+                }
+                onSynced(context.node(), word);
+            }
+        } catch (IOException | IllegalStateException closing) {
+            // The leader still tells of each commit.
+        }
+    }
+
+    /** While seats move, only the leader counts. */
+    private Message onSynced(int from, Message.Synced word) throws IOException {
+        holders.hear(from, word);
+        var place = word.through();
+        var log = division().getRaftLog();
+        if (place.index() > committed.get()
+                && log.contains(place.toTermIndex())
+                && !division().getInfo().isLeader()) {
+            var seats = seating();
+            if (seats.previous().isEmpty()
+                    && seats.index() <= committed.get()
+                    && holders.mostHold(place, seats.current())) {
+                committed.set(place.index());
+                showCommit(log);
+            }
+        }
+        return YES;
+    }
+
+    private Seating seating() throws IOException {
+        var configuration = division().getRaftConf();
+        if (lastSeen == null || !configuration.equals(lastSeen.configuration)) {
+            lastSeen = new Seated(configuration, Seating.of(configuration));
+        }
+        return lastSeen.seating;
     }
 
     private AppendEntriesRequestProto request(int from, Message.Append append, List<LogEntryProto> entries) {

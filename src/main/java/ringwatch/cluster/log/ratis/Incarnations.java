@@ -57,6 +57,12 @@ final class Incarnations {
                 present, isWhole ? found.incarnation : Acquaintance.NOBODY, List.copyOf(sightings.values()));
     }
 
+    /** Whether no later incarnation of the node has asked this member. */
+    synchronized boolean isLatest(int node, long incarnation) {
+        var seen = sightings.get(node);
+        return incarnation == present || (seen != null && seen.isSure() && seen.last() == incarnation);
+    }
+
     /** Before the report is given. */
     synchronized void onAsked(int node, long incarnation) {
         changes.merge(node, 1L, Long::sum);

@@ -1,6 +1,7 @@
 package ringwatch.cluster.log.ratis;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ final class MemberLinks {
 
     private final Map<Integer, RoundTrip> roundTrips = new HashMap<>();
 
+    /** The nodes whose release has {@link Holders}. */
+    private final BitSet counting = new BitSet();
+
     MemberLinks(Context context) {
         this.context = context;
     }
@@ -31,6 +35,19 @@ final class MemberLinks {
                         Seat.find(context.knownNodes(), node).orElse(seat),
                         new Message.Hello(context.config().id().toString(), context.node(), seat.node()),
                         context.tls()));
+    }
+
+    /** On the loop: a member has called. */
+    void onGreeted(Message.Hello hello) {
+        var formats = hello.formats();
+        counting.set(hello.from(), formats != null && formats.newest() >= Message.Synced.FORMAT);
+    }
+
+    /** On the loop. Where nodes take turns on too few cores, more messages would only make commits later. */
+    void tell(Seat seat, Message.Synced word) {
+        if (counting.get(seat.node()) && Settings.NODES_PER_CORE == 1) {
+            link(seat).tell(word);
+        }
     }
 
     /** On the loop. */

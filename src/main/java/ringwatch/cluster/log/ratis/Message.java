@@ -90,4 +90,10 @@ sealed interface Message {
     /** None if the member has no sound copy of the first. They need not be committed. It {@code agrees} if it has those around them too. */
     @Since(5)
     record Fetched(List<byte[]> entries, boolean agrees) implements Message {}
+
+    /** For a follower's {@link Holders}, with no answer: in the place's term, the sender has synced that term's log through the index. */
+    @Since(Synced.FORMAT)
+    record Synced(Place through, long incarnation) implements Message {
+        static final int FORMAT = 7;
+    }
 }

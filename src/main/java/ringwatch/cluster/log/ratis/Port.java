@@ -13,6 +13,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.net.Addresses;
 import ringwatch.base.net.Doorway;
@@ -26,6 +27,7 @@ final class Port implements AutoCloseable {
 
     private final Context context;
     private final Callee callee;
+    private final Consumer<Message.Hello> onGreeted;
     private final Doorway doorway = Doorway.forNodes();
     private final ChannelGroup channels;
     private final UnmetPeers unmet;
@@ -35,7 +37,8 @@ final class Port implements AutoCloseable {
         CompletableFuture<Message> answer(int from, Frame frame) throws IOException;
     }
 
-    Port(Context context, Callee callee) {
+    Port(Context context, Callee callee, Consumer<Message.Hello> onGreeted) {
+        this.onGreeted = onGreeted;
         this.context = context;
         this.callee = callee;
         unmet = new UnmetPeers(context.logger());
@@ -101,6 +104,7 @@ final class Port implements AutoCloseable {
             if (hello == null) {
                 hello = greet(frame.message());
                 doorway.keep(connection.channel());
+                onGreeted.accept(hello);
                 return;
             }
             CompletableFuture<Message> answer;

@@ -72,6 +72,7 @@ final class Replica implements AutoCloseable {
             context.timers().install(division);
             server.start();
             var replica = new Replica(context, server, peers);
+            replica.rpc().appenders().wakeAtEachSync(replica.log());
             replica.rpc().inbox().standOnlyIfSeated();
             return replica;
         } catch (IOException | RuntimeException e) {

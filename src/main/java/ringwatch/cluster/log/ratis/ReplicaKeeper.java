@@ -129,7 +129,7 @@ final class ReplicaKeeper {
 
     private void listenAsSpare() throws IOException {
         if (asSpare == null) {
-            var port = new Port(context, this::answerAsSpare);
+            var port = new Port(context, this::answerAsSpare, peers::onGreeted);
             asSpare = port;
             port.open(Port.addressOf(
                     Seat.find(context.knownNodes(), context.node()).orElseThrow(), context));

@@ -72,7 +72,7 @@ final class Rpc implements RaftServerRpc {
 
         @Override
         public RaftServerRpc newRaftServerRpc(RaftServer server) {
-            return new Rpc(context, self, gate, new Inbox(context, gate, peers, trimPoint, server));
+            return new Rpc(context, self, gate, peers, new Inbox(context, gate, peers, trimPoint, server));
         }
 
         @Override
@@ -84,12 +84,12 @@ final class Rpc implements RaftServerRpc {
         }
     }
 
-    private Rpc(Context context, Seat self, Gate gate, Inbox inbox) {
+    private Rpc(Context context, Seat self, Gate gate, MemberLinks peers, Inbox inbox) {
         timers = context.timers();
         this.gate = gate;
         this.inbox = inbox;
         appenders = new Appenders(context);
-        port = new Port(context, inbox::answer);
+        port = new Port(context, inbox::answer, peers::onGreeted);
         address = Port.addressOf(self, context);
     }
 

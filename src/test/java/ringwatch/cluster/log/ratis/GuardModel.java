@@ -38,6 +38,7 @@ final class GuardModel {
     private final Faults faults;
     private final Rule rule;
     private final Franchise franchise;
+    private Counters counters = Counters.LEADER;
     private final Set<List<Integer>> electable = new HashSet<>();
     private final int count;
     private final Map<View, Set<Pass>> passes = new HashMap<>();
@@ -62,6 +63,14 @@ final class GuardModel {
 
     /** @param areOfEveryKind or else a disk goes back only to the oldest, and a term rises only by an election or a fence */
     record Faults(int badDisks, boolean areOfEveryKind) {}
+
+    /** Who finds an entry committed. Followers go on counting, and getting the entry, when its author no longer leads. */
+    enum Counters {
+        LEADER,
+        FOLLOWERS,
+        /** They still count what a member said before it asked them. */
+        CREDULOUS_FOLLOWERS
+    }
 
     private enum Stage {
         SHUT,
@@ -156,7 +165,7 @@ final class GuardModel {
     private record View(int asker, long reports, long fence, boolean allHaveStarted) {}
 
     /** A way through the guard, on which some nodes were moved to a term. */
-    private record Pass(int fenced, int fence, GuardRule.Floor floor) {}
+    private record Pass(int fenced, int fence, GuardRule.Floor floor, boolean hasHeardAll) {}
 
     GuardModel(List<Seating> script, Faults faults, Rule rule, Franchise franchise) {
         this.franchise = franchise;
@@ -171,6 +180,12 @@ final class GuardModel {
                 .map(node -> (script.getFirst().holds(node) ? 1 : 0)
                         + (script.getLast().holds(node) ? 2 : 0))
                 .toArray();
+    }
+
+    /** For a script of one entry. */
+    GuardModel countedBy(Counters others) {
+        counters = others;
+        return this;
     }
 
     int worlds() {
@@ -255,6 +270,9 @@ final class GuardModel {
         if (node.bad || world.nodes.stream().filter(Node::bad).count() < faults.badDisks) {
             forget(world, id);
         }
+        if (counters != Counters.LEADER) {
+            deliverLate(world, id);
+        }
         if (node.stage == Stage.LEADS) {
             lead(world, id);
         } else if (!node.counts()) {
@@ -329,10 +347,27 @@ final class GuardModel {
         }
     }
 
+    /** The author sends an entry before it has synced it, so even its sound disk may lack one that is still on its way. */
+    private void deliverLate(World world, int id) {
+        var node = world.nodes.get(id);
+        if (!authorLeads(world) && node.stage != Stage.SHUT && node.term <= AUTHORS_TERM) {
+            var next = world.with(id, node.inTerm(AUTHORS_TERM, false).holding(1, 1));
+            boolean commits = isQuorum(script.getLast(), set(holder -> next.nodes.get(holder).acked == 1));
+            reach(new World(next.nodes, commits ? 1 : world.committed, world.shortest, world.termsWon));
+        }
+    }
+
+    private boolean authorLeads(World world) {
+        return set(id -> world.nodes.get(id).stage == Stage.LEADS && world.nodes.get(id).term == AUTHORS_TERM) != 0;
+    }
+
     private void ask(World world, int id) {
         for (var pass : passes.computeIfAbsent(view(world, id, -1, 0, false), _ -> findPasses(world, id))) {
             var after = fence(world, pass.fenced, pass.fence);
             var asker = after.nodes.get(id).inTerm((int) pass.floor.term(), true);
+            if (counters == Counters.FOLLOWERS && pass.hasHeardAll) {
+                asker = asker.holding(asker.log, 0);
+            }
             reach(after.with(id, asker.at(Stage.PASSED, (int)
                     Math.max(0, pass.floor.last().index()))));
         }
@@ -345,12 +380,12 @@ final class GuardModel {
             for (boolean allHaveStarted : List.of(false, true)) {
                 var ruling = ruling(world, id, heard, GuardRule.NO_FENCE, allHaveStarted);
                 if (ruling instanceof GuardRule.Floor floor) {
-                    found.add(new Pass(0, 0, floor));
+                    found.add(new Pass(0, 0, floor, heard == others));
                 } else if (ruling instanceof GuardRule.Fence(long term)
                         && term <= LAST_TERM
                         && ruling(fence(world, heard, (int) term), id, heard, term, allHaveStarted)
                                 instanceof GuardRule.Floor floor) {
-                    found.add(new Pass(heard, (int) term, floor));
+                    found.add(new Pass(heard, (int) term, floor, heard == others));
                 }
             }
         }
@@ -403,9 +438,7 @@ final class GuardModel {
     /** Worlds count as one if they differ only in the order of like nodes, or in acknowledgements that can commit nothing. */
     private void reach(World world) {
         var nodes = world.nodes.toArray(Node[]::new);
-        int spent = set(id -> nodes[id].stage == Stage.LEADS && nodes[id].term == AUTHORS_TERM) == 0
-                ? UNBOUNDED
-                : world.committed;
+        int spent = authorLeads(world) || counters != Counters.LEADER ? world.committed : UNBOUNDED;
         for (int id = 0; id < count; id++) {
             var node =
                     nodes[id].acked == 0 || nodes[id].acked > spent ? nodes[id] : nodes[id].holding(nodes[id].log, 0);

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import ringwatch.cluster.log.ratis.GuardModel.Counters;
 import ringwatch.cluster.log.ratis.GuardModel.Faults;
 
 /** The real {@link GuardRule} in every order of events. With {@code -Dguard.deep}, moves meet every kind of fault too, which takes long. */
@@ -21,6 +23,19 @@ class GuardModelTest {
     void twoBadDisksAtOnceLoseNoEntryAndMakeNoSecondLeader(int seats) {
         assertThat(breach(oneEntry(seats), new Faults(2, true), GuardRule::rule))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6})
+    void followersMayCountIfTheyForgetWhatAMemberSaidBeforeItAskedThem(int seats) {
+        Function<Counters, Optional<String>> breach = counters -> new GuardModel(
+                        oneEntry(seats), new Faults(2, true), GuardRule::rule, GuardModel.Franchise.OURS)
+                .countedBy(counters)
+                .findBreach();
+
+        assertThat(breach.apply(Counters.FOLLOWERS)).isEmpty();
+        assertThat(breach.apply(Counters.CREDULOUS_FOLLOWERS))
+                .hasValueSatisfying(story -> assertThat(story).startsWith("A leader lacks a committed entry"));
     }
 
     /** Digits are nodes. */

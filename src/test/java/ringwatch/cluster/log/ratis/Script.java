@@ -93,6 +93,10 @@ final class Script implements AutoCloseable {
         call(new Message.Commit(term, entry.index(), entry, false)).join();
     }
 
+    void tellSynced(Place through, long incarnation) {
+        call(new Message.Synced(through, incarnation)).join();
+    }
+
     /** Returns whether the member stands. */
     boolean handOver(Place last) {
         return call(new Message.Stand(last)).join().equals(new Message.Answer(true));
