@@ -12,8 +12,8 @@ import ringwatch.cluster.leader.LeaderPoll.Opinion;
  * stuck on a disk or never ready fails it alike. Where all are slow together nobody would gain, and nothing moves.
  *
  * <p>Under a heavy load a move has a price, since the new leader's code is cold, and a host's bad spell may end by itself. So a leader
- * that still serves is put up with until it has cost that price. Whenever the spell ends, that loses at most twice what
- * foresight would have. See journal/the-price-of-a-move.md.
+ * that still serves is put up with until its trips have cost that price, and no longer. Whenever the spell ends, that loses at most twice
+ * what foresight would have. See journal/a-cheaper-move.md.
  */
 final class Candidacy {
     /** Differences below this are noise, and so is any within a factor of two. */
@@ -24,7 +24,7 @@ final class Candidacy {
     /** The hold passes this much faster while transfers time out, since waiting then costs more than a move. */
     private static final int LATE_HASTE = 4;
 
-    /** The hold passes this much faster where the leader is of no use at all. */
+    /** The hold passes this much faster where the leader is of no use at all, or has cost the price of a move. */
     private static final int HASTE = 6;
 
     /** A leader that the nodes were content with for this long on end was an improvement. */
@@ -44,11 +44,11 @@ final class Candidacy {
     /** Up to so many transfers a second, a cold leader keeps up. */
     private static final long EASY_RATE = 10_000;
 
-    /** Of the transfers beyond that rate, a move times out so long's worth. */
-    private static final long PRICE_NANOS = Nanos.millis(250);
+    /** Beyond that rate, a move is taken to time out so long's worth of them. */
+    private static final long PRICE_NANOS = Nanos.millis(25);
 
     /** Trips of this mean length time out nearly all transfers. The share falls with the next power of it: see journal/a-starved-member.md. */
-    private static final long FATAL_TRIP_NANOS = Nanos.millis(33);
+    static final long FATAL_TRIP_NANOS = Nanos.millis(33);
 
     private static final int STEEPNESS = 8;
 
@@ -59,10 +59,9 @@ final class Candidacy {
      * What this member knows of the leader, besides the nodes' opinions.
      *
      * @param isLate many transfers are timing out under it
-     * @param timeouts how many have, ever
      * @param rate transfers a second
      */
-    record Leader(long term, int caution, boolean isLate, long timeouts, long rate) {}
+    record Leader(long term, int caution, boolean isLate, long rate) {}
 
     private record Heard(long nanos, @Nullable Opinion opinion) {}
 
@@ -82,12 +81,9 @@ final class Candidacy {
     private long strandedNanos;
     private long contentNanos;
 
-    private long timeouts;
 
-    /** Since the evidence began: the timeouts, and how many a slow leader could explain. A rebuild or a flood causes them too. */
-    private long timeoutsSince;
-
-    private double explicable;
+    /** For how long all transfers would have had to time out, to cost what the nodes' trips have since the evidence began. */
+    private double lostNanos;
 
     /** For how long more this member doubts what it hears, because it may have been cut off together with those who complain. */
     private long doubtNanos;
@@ -128,10 +124,7 @@ final class Candidacy {
         var tally = tally();
         // A node that gets no service counts twice. Those that only keep the log may outnumber those that serve banks.
         boolean isWanted = doubtNanos == 0 && tally.gaining > 1 && 2 * (tally.gaining + tally.stranded) > reach();
-        timeoutsSince = evidenceNanos == 0 ? 0 : timeoutsSince + leader.timeouts - timeouts;
-        explicable =
-                evidenceNanos == 0 ? 0 : explicable + tally.mostSaved() * leader.rate * stepNanos / Nanos.seconds(1);
-        timeouts = leader.timeouts;
+        lostNanos = evidenceNanos == 0 ? 0 : lostNanos + tally.mostSaved() * stepNanos;
         int pace = leader.isLate ? LATE_HASTE : 1;
         evidenceNanos = Math.max(0, evidenceNanos + (isWanted ? pace : -2) * stepNanos);
         strandedNanos = isWanted && 4 * tally.stranded > reach() ? strandedNanos + stepNanos : 0;
@@ -143,8 +136,10 @@ final class Candidacy {
         }
         // A member that the nodes rank lower waits longer, so the best comes first.
         long holdNanos = HOLD_NANOS * caution(leader.caution) + HOLD_NANOS * tally.ranks / (4L * tally.gaining);
-        long price = caution(leader.caution) * (leader.rate - EASY_RATE) * PRICE_NANOS / Nanos.seconds(1);
-        return (evidenceNanos >= holdNanos && Math.min(timeoutsSince, (long) explicable) >= price)
+        boolean isWorthIt = leader.rate <= EASY_RATE
+                ? evidenceNanos >= holdNanos
+                : evidenceNanos >= holdNanos / HASTE && lostNanos >= caution(leader.caution) * PRICE_NANOS;
+        return isWorthIt
                 || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
     }
 

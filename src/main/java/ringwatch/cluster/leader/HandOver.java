@@ -167,7 +167,6 @@ public final class HandOver {
                 state.term(),
                 poll.leadersCaution(),
                 LATE_ONE_IN * rise(timeouts, LATE_SPAN_NANOS, now) > rise(transfers, LATE_SPAN_NANOS, now),
-                timeouts.at(now),
                 rise(transfers, RATE_SPAN_NANOS, now) * Nanos.seconds(1) / RATE_SPAN_NANOS);
     }
 

@@ -104,6 +104,7 @@ public final class LeaderPoll {
     private final Map<Integer, Member> members = new HashMap<>();
     private long pingedNanos;
     private long rounds;
+    private boolean wasAlarmed;
     private long seenIndex;
     private long seenTerm;
 
@@ -145,10 +146,14 @@ public final class LeaderPoll {
             seenTerm = leader.term();
             movedNanos = now;
         }
-        if (now - pingedNanos < gapNanos(ledger) + rounds % 5 * STAGGER_NANOS) {
+        // Members hear opinions only by the pings, so neither an alarm nor its end can wait.
+        boolean isAlarmed = keepsUp && outbox.tripNanos() >= Candidacy.FATAL_TRIP_NANOS;
+        long gapNanos = isAlarmed || wasAlarmed ? GAP_NANOS : gapNanos(ledger);
+        if (now - pingedNanos < gapNanos + rounds % 5 * STAGGER_NANOS) {
             return;
         }
         rounds++;
+        wasAlarmed = isAlarmed;
         pingedNanos = now;
         noteDistances();
         var rivals = rivals(now);
