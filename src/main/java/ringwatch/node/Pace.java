@@ -20,21 +20,24 @@ public record Pace(long uplinkGapNanos, long entryGapNanos, int entriesUnderWay)
     /** For a node with under two cores, where the log would otherwise take those that the checks need. */
     public static final Pace THRIFTY = new Pace(Nanos.millis(6), Nanos.millis(10), 1);
 
+    /** From so many transfers a second for each node on, a large cluster needs its cores more than a few milliseconds. */
+    static final int BUSY_NODE_RATE = 1_000;
+
     private static final int MOST_NODES_OF_A_SMALL_CLUSTER = 12;
-    private static final long GAP_NANOS_PER_NODE = Nanos.micros(160);
+    private static final long GAP_NANOS_PER_NODE = Nanos.micros(80);
     private static final long LARGE_CLUSTER_GAP_NANOS = Nanos.millis(6);
 
     /**
-     * An entry also costs a packet to each node and one back, so a large cluster makes fewer. They then arrive no later, since they
-     * queue less: see journal/a-trip-through-the-log.md.
+     * An entry also costs a packet to each node and one back, so a large cluster makes fewer. A busy one makes half as many, which then
+     * arrive no later, since they queue less: see journal/a-shorter-trip.md.
      */
-    long entryGapNanos(int nodes) {
-        return Math.max(entryGapNanos, Math.min(nodes * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS));
+    long entryGapNanos(int nodes, boolean isBusy) {
+        return Math.max(entryGapNanos, Math.min((isBusy ? 2 : 1) * nodes * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS));
     }
 
     /** How long a node's offers wait for its next report. The leader of a large cluster should get one message from it for each entry. */
-    long uplinkPatienceNanos(int nodes) {
-        long entryNanos = Math.min(entryGapNanos(nodes), LARGE_CLUSTER_GAP_NANOS);
+    long uplinkPatienceNanos(int nodes, boolean isBusy) {
+        long entryNanos = Math.min(entryGapNanos(nodes, isBusy), LARGE_CLUSTER_GAP_NANOS);
         return nodes <= MOST_NODES_OF_A_SMALL_CLUSTER ? uplinkGapNanos : Math.max(uplinkGapNanos, 3 * entryNanos / 2);
     }
 }

@@ -104,6 +104,7 @@ final class Parts {
     final Leadership leadership;
     final Presence presence;
     final Shards shards;
+    final Uplink uplink;
     final Outbox outbox;
     final Keyring keyring;
     final Reporter reporter;
@@ -221,11 +222,11 @@ final class Parts {
 
         var pace = machine.pace();
         int nodes = ledger.placement().members().size();
-        var uplink = new Uplink(
+        uplink = new Uplink(
                 front,
                 new Detours(front, mesh, ledger, leadership),
                 pace.uplinkGapNanos(),
-                pace.uplinkPatienceNanos(nodes));
+                pace.uplinkPatienceNanos(nodes, false));
         var deadline = config.deadline();
         outbox = new Outbox(front, uplink, machine.incarnation(), ledger::format, deadline);
         keyring = new Keyring(ledger, outbox, config.adminTokenHash());
@@ -253,7 +254,7 @@ final class Parts {
                 clock,
                 presence,
                 config.firstFormat(),
-                pace.entryGapNanos(nodes),
+                pace.entryGapNanos(nodes, false),
                 pace.entriesUnderWay(),
                 deadline);
         follower =

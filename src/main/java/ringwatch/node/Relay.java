@@ -31,6 +31,11 @@ final class Relay implements Follower.Listener {
     private final Expiry expiry;
     private final LateReleases lateReleases;
     private final Rush rush;
+    private final Rush busy = new Rush(Pace.BUSY_NODE_RATE);
+
+    /** As at this start, when the uplink chose its way of sending. */
+    private final int firstNodes;
+
     private IntConsumer formatListener = _ -> {};
     private int format = Formats.WRITTEN.oldest();
     private boolean begun;
@@ -41,6 +46,7 @@ final class Relay implements Follower.Listener {
         machine = parts.machine;
         ledger = parts.ledger;
         rush = new Rush(machine.rushRate());
+        firstNodes = ledger.placement().members().size();
         var host = new OwnResolutions.Host(parts.front, ledger, parts.intake, parts.keyring::adminTokenHash);
         expiry = new Expiry(parts.casework, host, parts.sequencer::leads);
         lateReleases = new LateReleases(
@@ -193,15 +199,21 @@ final class Relay implements Follower.Listener {
             for (var pace : List.of(parts.rebuildPace, parts.backupPace)) {
                 pace.tick(parts.front.nowNanos(), owed.size(), owed.liveTransfers(), !parts.follower.isCatchingUp());
             }
-            rush.tick(
-                    parts.front.nowNanos(),
-                    owed.liveTransfers(),
-                    ledger.placement().members().size());
-            parts.sequencer.setSparing(rush.isOn());
-            parts.headStarts.setSparing(rush.isOn());
+            setPace();
             expiry.tick();
             lateReleases.tick();
             parts.casework.waits().tick();
         }
+    }
+
+    private void setPace() {
+        int nodes = ledger.placement().members().size();
+        for (var load : List.of(rush, busy)) {
+            load.tick(parts.front.nowNanos(), ledger.owed().liveTransfers(), nodes);
+        }
+        var pace = machine.pace();
+        parts.sequencer.setGap((rush.isOn() ? 2 : 1) * pace.entryGapNanos(firstNodes, busy.isOn()));
+        parts.uplink.setPatience(pace.uplinkPatienceNanos(firstNodes, busy.isOn()));
+        parts.headStarts.setSparing(rush.isOn());
     }
 }

@@ -4,7 +4,7 @@ import ringwatch.base.loop.Nanos;
 
 /**
  * Tells when transfers come so fast that processor time is worth more than a few milliseconds of latency. In such a <i>rush</i> the
- * leader makes fewer entries, and checks get no head start. Each node judges by the log, so all soon agree. Only speed depends on it.
+ * leader makes fewer entries, and on one machine checks get no head start. Each node judges by the log, so all soon agree. Only speed depends on it.
  * Owned by the front loop.
  */
 final class Rush {

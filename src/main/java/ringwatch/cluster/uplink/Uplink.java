@@ -58,6 +58,11 @@ public final class Uplink {
         sources.add(source);
     }
 
+    /** It holds from the next message on. */
+    public void setPatience(long nanos) {
+        sending.setGap(nanos);
+    }
+
     /** From any thread: a source has something. */
     public void wake() {
         sending.request();

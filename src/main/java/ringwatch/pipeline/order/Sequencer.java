@@ -48,7 +48,6 @@ public final class Sequencer {
     private final Backstop backstop;
     private final EntryBuilder entry = new EntryBuilder();
     private final Coalescer appending;
-    private final long gapNanos;
     /** Messages wait here for the next entry, so that the front loop wakes once for them all. */
     private final Queue<Arrived> arrived = new ConcurrentLinkedQueue<>();
 
@@ -81,7 +80,6 @@ public final class Sequencer {
         this.format = new EntryFormat(ledger, presence, firstFormat);
         this.stopwatch = new Stopwatch(ledger, presence, loop.nowNanos());
         this.announcer = new Announcer(ledger.placement().copies().size());
-        this.gapNanos = gapNanos;
         this.appending = new Coalescer(loop, gapNanos, this::append);
         mesh.listen(Releases.Raise.class, loop, (_, raise) -> format.onWish(raise));
         mesh.listen(Uplink.Message.class, Codec.of(Uplink.Message.class), (from, message) -> {
@@ -94,9 +92,9 @@ public final class Sequencer {
         return log.state().leader() == self;
     }
 
-    /** Half as many entries cost every node fewer packets, syncs and wake-ups. */
-    public void setSparing(boolean isSparing) {
-        appending.setGap(isSparing ? 2 * gapNanos : gapNanos);
+    /** Fewer entries cost every node fewer packets, syncs and wake-ups. */
+    public void setGap(long nanos) {
+        appending.setGap(nanos);
     }
 
     public void propose(Proposal proposal) {
