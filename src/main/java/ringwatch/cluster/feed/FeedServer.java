@@ -95,16 +95,24 @@ public final class FeedServer {
                     && through <= after + 1;
         }
 
-        byte[] frame(ReplicatedLog.State state) {
+        /** Entries of one index and term are the same. One that was encoded early may have been replaced since. */
+        boolean is(long otherAfter, ReplicatedLog.Span other) {
+            return after == otherAfter
+                    && span instanceof ReplicatedLog.Entries own
+                    && other instanceof ReplicatedLog.Entries(var entries, long through, long _)
+                    && through == own.through()
+                    && entries.size() == 1
+                    && entries.getFirst().term() == own.entries().getFirst().term();
+        }
+
+        byte[] frame(ReplicatedLog.State state, boolean mayCompress) {
             if (frame == null) {
                 frame = mesh.frame(new Fetched(after, span, state.term(), state.leader()));
             }
-            return frame;
-        }
-
-        byte[] compressed(ReplicatedLog.State state) {
-            if (compressed == null) {
-                compressed = mesh.frame(Compressed.of(frame(state)));
+            if (!mayCompress || bytes < Compressed.LEAST_BYTES || streams.size() < Compressed.FEWEST_READERS) {
+                return frame;
+            } else if (compressed == null) {
+                compressed = mesh.frame(Compressed.of(frame));
             }
             return compressed;
         }
@@ -134,6 +142,10 @@ public final class FeedServer {
     private final ReplicatedLog log;
     private final RecentEntries recent;
     private final Coalescer serving;
+
+    /** The next entry, encoded while it waits for its commit. */
+    private @Nullable News early;
+
     private volatile boolean hasReaders;
     private volatile int[] readers = {};
     private final Map<Integer, Stream> streams = new TreeMap<>();
@@ -146,6 +158,7 @@ public final class FeedServer {
         this.recent = recent;
         this.serving = new Coalescer(loop, 0, this::serve);
         recent.onChange(this::wake);
+        log.onPending(this::wake);
         mesh.listen(Fetch.class, loop, this::onRequest);
         mesh.listen(Confirm.class, loop, this::onRequest);
         mesh.listen(Stop.class, loop, this::onRequest);
@@ -208,7 +221,7 @@ public final class FeedServer {
             return;
         }
         var read = new Long2ObjectArrayMap<News>();
-        LongFunction<News> newsAfter = after -> read.computeIfAbsent(after, _ -> new News(after, read(after, state)));
+        LongFunction<News> newsAfter = after -> read.computeIfAbsent(after, _ -> newsAfter(after, state));
         streams.entrySet().removeIf(stream -> !push(stream.getKey(), stream.getValue(), newsAfter, state));
         if (state.counts()) {
             watches.entrySet()
@@ -220,10 +233,26 @@ public final class FeedServer {
                 .mapToInt(Map.Entry::getKey)
                 .toArray();
         hasReaders = !streams.isEmpty() || !watches.isEmpty();
+        if (readers.length > 0 && (early == null || early.after < log.committed())) {
+            // Behind the feeder's own reading, which must not wait for this.
+            loop.execute(() -> encodeEarly(state));
+        }
     }
 
-    private ReplicatedLog.Span read(long after, ReplicatedLog.State state) {
-        return state.counts() ? log.read(after, SPAN_BYTES) : recent.read(after, SPAN_BYTES);
+    private void encodeEarly(ReplicatedLog.State state) {
+        if (early == null || early.after < log.committed()) {
+            early = log.pending()
+                    .map(span -> new News(span.through() - 1, span))
+                    .orElse(null);
+            if (early != null) {
+                var _ = early.frame(state, streams.values().stream().anyMatch(stream -> stream.mayCompress));
+            }
+        }
+    }
+
+    private News newsAfter(long after, ReplicatedLog.State state) {
+        var span = state.counts() ? log.read(after, SPAN_BYTES) : recent.read(after, SPAN_BYTES);
+        return early != null && early.is(after, span) ? early : new News(after, span);
     }
 
     /** Returns whether the stream can go on. */
@@ -241,8 +270,7 @@ public final class FeedServer {
                 mesh.send(reader, new NotKept(), Transport.Way.AT_ONCE);
                 return false;
             }
-            boolean pays = news.bytes >= Compressed.LEAST_BYTES && streams.size() >= Compressed.FEWEST_READERS;
-            var frame = stream.mayCompress && pays ? news.compressed(state) : news.frame(state);
+            var frame = news.frame(state, stream.mayCompress);
             mesh.sendFrame(reader, frame, stream.isBulk ? Transport.Way.LARGE : Transport.Way.AT_ONCE);
             if (!(news.span instanceof ReplicatedLog.Entries entries)) {
                 return false;

@@ -81,7 +81,6 @@ final class Candidacy {
     private long strandedNanos;
     private long contentNanos;
 
-
     /** For how long all transfers would have had to time out, to cost what the nodes' trips have since the evidence began. */
     private double lostNanos;
 
@@ -139,8 +138,7 @@ final class Candidacy {
         boolean isWorthIt = leader.rate <= EASY_RATE
                 ? evidenceNanos >= holdNanos
                 : evidenceNanos >= holdNanos / HASTE && lostNanos >= caution(leader.caution) * PRICE_NANOS;
-        return isWorthIt
-                || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
+        return isWorthIt || strandedNanos >= Math.min(holdNanos / HASTE, LONGEST_HOLD_IN_HASTE_NANOS);
     }
 
     private int caution(int leadersCaution) {

@@ -1,6 +1,7 @@
 package ringwatch.cluster.log;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
@@ -66,6 +67,14 @@ public interface ReplicatedLog {
 
     /** Reads committed entries: about {@code maxBytes} of them, and at least one if there is one. */
     Span read(long afterIndex, int maxBytes);
+
+    /** Sets who is told, on any thread, that there may be a {@link #pending} entry. It must not block. */
+    default void onPending(Runnable listener) {}
+
+    /** What {@link #read} will give after the last commit, if the next entry is here already and is not lost. Nothing may act on it. */
+    default Optional<Entries> pending() {
+        return Optional.empty();
+    }
 
     /** How far this member could be read. */
     long committed();

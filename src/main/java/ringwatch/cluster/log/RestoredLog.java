@@ -1,6 +1,7 @@
 package ringwatch.cluster.log;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import ringwatch.base.config.Sites;
 import ringwatch.base.model.Member;
@@ -21,14 +22,25 @@ public final class RestoredLog implements ReplicatedLog {
 
     @Override
     public Span read(long afterIndex, int maxBytes) {
-        if (afterIndex >= BACKUP_INDEX
-                && beneath.read(afterIndex - BACKUP_INDEX, maxBytes)
-                        instanceof Entries(var entries, long through, long term)) {
-            var shifted =
-                    entries.stream().map(entry -> new Entry(entry.index() + BACKUP_INDEX, entry.term(), entry.bytes()));
-            return new Entries(shifted.toList(), through + BACKUP_INDEX, term);
-        }
-        return new Trimmed();
+        return afterIndex >= BACKUP_INDEX && beneath.read(afterIndex - BACKUP_INDEX, maxBytes) instanceof Entries span
+                ? shifted(span)
+                : new Trimmed();
+    }
+
+    @Override
+    public Optional<Entries> pending() {
+        return beneath.pending().map(RestoredLog::shifted);
+    }
+
+    private static Entries shifted(Entries span) {
+        var entries = span.entries().stream()
+                .map(entry -> new Entry(entry.index() + BACKUP_INDEX, entry.term(), entry.bytes()));
+        return new Entries(entries.toList(), span.through() + BACKUP_INDEX, span.previousTerm());
+    }
+
+    @Override
+    public void onPending(Runnable listener) {
+        beneath.onPending(listener);
     }
 
     @Override

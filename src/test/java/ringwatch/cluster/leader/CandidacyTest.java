@@ -27,7 +27,8 @@ class CandidacyTest {
         // The leader is new, and the last move did not help.
         "30000, 20, false, 4, 5500"
     })
-    void aSlowLeaderIsLeftOnceItHasCostAsMuchAsAMove(long rate, long tripMillis, boolean isLate, int caution, long millis) {
+    void aSlowLeaderIsLeftOnceItHasCostAsMuchAsAMove(
+            long rate, long tripMillis, boolean isLate, int caution, long millis) {
         assertThat(millisUntilAMove(new Leader(1, caution, isLate, rate), Nanos.millis(tripMillis), 0, _ -> true))
                 .isBetween(millis - 20, millis + 20);
     }

@@ -16,6 +16,7 @@ import ringwatch.base.tls.MutualTls;
  *
  * @param lost those that an operator has declared lost in this start, while the {@link Guard} may need that word
  * @param changed tells the listener, if more is committed or the state is another
+ * @param appended tells that a follower has taken entries
  * @param handOver passes the lead to a member, if this one leads. On the loop
  * @param fatal stops the node
  */
@@ -35,6 +36,7 @@ record Context(
         FailureDetector detector,
         Logger logger,
         Runnable changed,
+        Runnable appended,
         IntConsumer handOver,
         Consumer<Throwable> fatal) {
     /** Every node that this one has heard of, but for what the log says. Some may have left. */

@@ -134,6 +134,7 @@ final class Inbox {
         } else {
             answer = appendInOrder(request)
                     .thenApply(reply -> answer(reply, Math.min(agreed, log.getFlushIndex()), lastIndex));
+            context.appended().run();
             var _ = answer.thenAcceptAsync(said -> tellFollowers(from, commit.term(), said), context.loop());
         }
         onCommit(commit);

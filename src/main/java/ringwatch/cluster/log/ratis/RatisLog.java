@@ -48,6 +48,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     private final boolean hadFirstSeat;
 
     private volatile Runnable listener = () -> {};
+    private volatile Runnable pendingListener = () -> {};
     private volatile LeaderDuties.Named named = new LeaderDuties.Named(0, List.of(), new Sites(List.of()));
 
     /** What the listener was last told of. */
@@ -82,6 +83,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 new FailureDetector(timers, System.nanoTime()),
                 logger,
                 this::show,
+                () -> pendingListener.run(),
                 this::passTheLead,
                 this::fail);
         hadFirstSeat = Seat.among(Seating.first(config).current(), node);
@@ -174,10 +176,28 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public Span read(long afterIndex, int maxBytes) {
+        return read(afterIndex, committed(), maxBytes);
+    }
+
+    @Override
+    public void onPending(Runnable listener) {
+        pendingListener = listener;
+    }
+
+    @Override
+    public Optional<Entries> pending() {
+        long committed = committed();
+        return read(committed, committed + 1, 0) instanceof Entries span
+                        && !span.entries().isEmpty()
+                ? Optional.of(span)
+                : Optional.empty();
+    }
+
+    private Span read(long afterIndex, long lastIndex, int maxBytes) {
         var running = keeper.replica();
         try {
             if (running != null) {
-                return running.read(afterIndex, maxBytes);
+                return running.read(afterIndex, lastIndex, maxBytes);
             }
         } catch (IllegalStateException e) {
             if (running != null && running.info().isAlive()) {

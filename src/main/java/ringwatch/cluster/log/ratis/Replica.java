@@ -168,13 +168,12 @@ final class Replica implements AutoCloseable {
                 : Seat.node(id);
     }
 
-    ReplicatedLog.Span read(long afterIndex, int maxBytes) {
+    ReplicatedLog.Span read(long afterIndex, long lastIndex, int maxBytes) {
         var log = log();
-        long committed = log.getLastCommittedIndex();
         var entries = new ArrayList<ReplicatedLog.Entry>();
         long through = afterIndex;
         long bytes = 0;
-        while (through < committed && (entries.isEmpty() || bytes < maxBytes)) {
+        while (through < lastIndex && (entries.isEmpty() || bytes < maxBytes)) {
             var entry = context.reader().read(log, through + 1);
             if (entry == null) {
                 return through == afterIndex && through < log.getSnapshotIndex()
