@@ -33,7 +33,7 @@ public record Pace(long uplinkGapNanos, long entryGapNanos, int entriesUnderWay)
      */
     long entryGapNanos(int nodes, boolean isBusy) {
         return Math.max(
-                entryGapNanos, Math.min((isBusy ? 2 : 1) * nodes * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS));
+                entryGapNanos, Math.min((isBusy ? 2L : 1L) * nodes * GAP_NANOS_PER_NODE, LARGE_CLUSTER_GAP_NANOS));
     }
 
     /** How long a node's offers wait for its next report. The leader of a large cluster should get one message from it for each entry. */
