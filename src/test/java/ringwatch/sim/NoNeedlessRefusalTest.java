@@ -98,6 +98,22 @@ class NoNeedlessRefusalTest {
         cluster.healAndCheck();
     }
 
+    /** The answers still come at nine tenths of the best rate, which is only the load itself. That has long been steady. */
+    @ParameterizedTest
+    @EnumSource
+    void aSecondAndAHalfInWhichTheMachinesAreJustTooSlow(Bottleneck bottleneck) {
+        var cluster = bottleneck.cluster(27);
+        var banks = new Banks(cluster);
+        banks.send(bottleneck.percent(70), ofSeconds(10));
+        cluster.faults.starveAll(0.65);
+        banks.send(bottleneck.percent(70), ofMillis(1500));
+        cluster.hosts.forEach(host -> host.processor.restore());
+        banks.send(bottleneck.percent(70), ofSeconds(2));
+        cluster.healAndCheck();
+
+        assertThat(banks.all().refused()).isZero();
+    }
+
     @ParameterizedTest
     @EnumSource
     void aHandOver(Bottleneck bottleneck) {

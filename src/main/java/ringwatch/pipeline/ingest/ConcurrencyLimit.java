@@ -78,15 +78,18 @@ final class ConcurrencyLimit {
         this.isTight = isTight;
         queuedPeriods = target.isQueued() ? queuedPeriods + 1 : 0;
         boolean isIdle = inFlight == 0 && !cluster.hasAnswers();
+        // What one wave has shown does not stay open for the next.
+        trial = Math.min(trial, Math.max(FIRST, HEADROOM * mostUsed));
         if (isTight) {
             trial = 0;
         } else if (isIdle || cluster.latencyNanos() < target.quickNanos()) {
-            // What one wave has shown does not stay open for the next.
-            trial = Math.max(isIdle ? FIRST : Math.min(FIRST, trial + 2), Math.min(trial, HEADROOM * mostUsed));
+            trial = Math.max(trial, isIdle ? FIRST : Math.min(FIRST, trial + 2));
         } else if (target.isQueued() && (cluster.runsAt(Overload.FULL_SPEED) || queuedPeriods > PAUSE_PERIODS)) {
             trial = Math.min(trial, mostUsed) * target.quickNanos() / cluster.latencyNanos();
         }
-        size = inTime(isTight ? target.nanos() : target.openNanos());
+        // Only the carried load gets room for a pause or a slow log. A backlog would fill it, and be late.
+        double open = isTight ? 0 : cluster.partOffered() * cluster.carriedIn(target.openNanos());
+        size = Math.max((int) open, inTime(isTight ? target.nanos() : target.restingNanos()));
         sizeForBulk = inTime(target.strictNanos());
         mostUsed = inFlight;
     }
@@ -96,7 +99,9 @@ final class ConcurrencyLimit {
         double least = cluster.equalPart() * FairShares.LEAST_RATE * (double) Math.max(nanos, cluster.latencyNanos());
         double part = isTight ? cluster.partAnswered() : cluster.partOffered();
         double proven = part * cluster.bestIn(nanos);
-        double able = Math.clamp(part * cluster.recentIn(nanos), proven, proven + MOST_UNPROVEN);
+        // In an overload a lump of answers proves nothing, unless the rate is still rising.
+        double recent = isTight && !cluster.runsAt(1) ? 0 : cluster.recentIn(nanos);
+        double able = Math.clamp(part * recent, proven, proven + MOST_UNPROVEN);
         return (int) (1 + Math.max(least, able));
     }
 }

@@ -35,6 +35,8 @@ final class LatencyTarget {
     /** What is usual is the mean of about so many periods with no queue. */
     private static final int USUAL_PERIODS = 200;
 
+    private static final int KNOWN_PERIODS = 20;
+
     /** Where a round trip is long, a pause must not cost the transfers behind it another. They get room for at most so long a one. */
     private static final long PAUSE_NANOS = Nanos.millis(25);
 
@@ -58,6 +60,8 @@ final class LatencyTarget {
     /** Nor are they worth the room for the usual load and some resends, without which an overload would never end. */
     private static final double OVER_USUAL = 1.15;
 
+    private static final double WELL_OVER_USUAL = 1.3;
+
     /** Hosts can be slow at any load, as while code is compiled again. So the target is cut further only if more than this share is late. */
     private static final double LEAST_SHARE = 0.5;
 
@@ -75,7 +79,8 @@ final class LatencyTarget {
     private int heldPeriods;
     private double meanNanos;
     private int usualPeriods;
-    private double usualBeyondLogNanos;
+    private double usualNanos;
+    private double usualLogNanos;
     private double usualLateShare;
     private double usualRate;
 
@@ -109,7 +114,7 @@ final class LatencyTarget {
 
     /** An answer that is quicker than this met no queue to speak of. */
     long quickNanos() {
-        return Math.max(nanosAt(QUICK), usualNanos());
+        return Math.clamp(nanosAt(0) + (long) (usualNanos - usualLogNanos), nanosAt(QUICK), slowNanos());
     }
 
     /** Many answers that are slower than this mean that some will soon be late. */
@@ -161,9 +166,9 @@ final class LatencyTarget {
 
     private void learn() {
         usualPeriods = Math.min(usualPeriods + 1, USUAL_PERIODS);
-        usualBeyondLogNanos +=
-                ((double) (cluster.latencyNanos() - cluster.logNanos()) - usualBeyondLogNanos) / usualPeriods;
-        usualRate += (cluster.inTimeRate() - usualRate) / usualPeriods;
+        usualNanos += ((double) cluster.latencyNanos() - usualNanos) / usualPeriods;
+        usualLogNanos += ((double) cluster.logNanos() - usualLogNanos) / usualPeriods;
+        usualRate += (cluster.rate() - usualRate) / usualPeriods;
         usualLateShare += (cluster.lateShare() - usualLateShare) / usualPeriods;
     }
 
@@ -177,27 +182,33 @@ final class LatencyTarget {
         boolean isTooSlow = cluster.latencyNanos()
                 > (isFlooded ? restingNanos() : Math.max(slowNanos(), cluster.logNanos() + 2 * LEAST_QUEUE_NANOS));
         heldPeriods = isHolding && !cluster.isStalled() ? heldPeriods + 1 : 0;
-        boolean hasRateToSpare = cluster.runsAt(LEAST_KEPT) && cluster.inTimeRate() > OVER_USUAL * usualRate;
+        boolean hasRateToSpare = cluster.runsAt(LEAST_KEPT) && cluster.rate() > OVER_USUAL * usualRate;
         boolean mayFall =
                 heldPeriods > SETTLING_PERIODS && (isTooSlow || (hasRateToSpare && (isFlooded || !isOftenLate())));
         double steps = mayFall ? Math.min(MOST_STEPS, excess - 1) : isQueued() ? -1 : -MOST_STEPS / 2.0;
         // With no queue in the cluster, the limit is all that keeps its rate down.
         steps = cluster.latencyNanos() < nanosAt(LOWEST) ? -MOST_STEPS : steps;
         double unqueued = (double) queuedNanos() / (double) restingNanos();
+        // However late the answers are, the limit keeps room for half of those that come. So it is back as soon as they
+        // are.
+        double floor = LEAST_SHARE * Math.min(1, cluster.rate() / cluster.atMostIn(1));
         double least = cluster.lateShare() > LEAST_SHARE ? 0 : isTooSlow || isFlooded ? LEAST_SHARE : unqueued;
         // Answers come in lumps, so a limit is never all used. Where trips are long that keeps the rate down, so it
         // grows until they take their time.
         boolean isUnderused = isHolding && hasLongTrips() && meanNanos < UNDERUSED * (double) aimNanos();
-        double most = isUnderused ? MOST_SLACK : Math.max(1, share - MOST_STEPS * STEP / 2);
-        share = Math.min(most, Math.max(share * (1 - STEP * steps), Math.min(share, least)));
+        double roomiest =
+                needsRoom() ? MOST_SLACK : Math.clamp((double) SLOWEST_NANOS / (double) aimNanos(), 1, MOST_SLACK);
+        double most = isUnderused ? roomiest : Math.max(1, share - MOST_STEPS * STEP / 2);
+        share = Math.clamp(Math.max(share * (1 - STEP * steps), Math.min(share, least)), floor, most);
     }
 
     /**
      * Where trips are long or hosts often pause, a smaller limit is a lower rate, and the resends of a burst would never be worked off.
-     * Some timeouts cost less than that, except in a flood.
+     * Some timeouts cost less than that, except in a flood, or once it decides well over its usual load.
      */
     private boolean needsRoom() {
-        return !isFlooded && (isOftenLate() || hasLongTrips());
+        boolean isWellOver = usualPeriods > KNOWN_PERIODS && cluster.rate() > WELL_OVER_USUAL * usualRate;
+        return !isFlooded && (isOftenLate() || (hasLongTrips() && !isWellOver));
     }
 
     private boolean hasLongTrips() {
@@ -209,8 +220,9 @@ final class LatencyTarget {
         return Math.max(restingNanos(), needsRoom() ? roomyNanos : 0);
     }
 
+    /** It does not follow the log's time, which on real machines grows with the load. The target would then chase its own queue. */
     private long usualNanos() {
-        return Math.min(nanosAt(0) + (long) usualBeyondLogNanos, slowNanos());
+        return Math.clamp((long) usualNanos, nanosAt(0), slowNanos());
     }
 
     private long queuedNanos() {

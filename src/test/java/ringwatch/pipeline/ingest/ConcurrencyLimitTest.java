@@ -15,6 +15,9 @@ class ConcurrencyLimitTest {
     private final ConcurrencyLimit limit = new ConcurrencyLimit(cluster, target);
     private long nowNanos;
 
+    /** So many a second get in beyond the limit, as senders within their share do. */
+    private int passingPerSecond;
+
     @Test
     void itMakesRoomForAHundredAndFortyThousandASecondInTwoSeconds() {
         assertThat(run(2, 140_000, 40, 0, false)).isEqualTo(140_000);
@@ -44,6 +47,31 @@ class ConcurrencyLimitTest {
         assertThat(limit.size()).isGreaterThan(60_000 * 50 / 1000);
     }
 
+    /** As on cold code after a power cut. */
+    @Test
+    void afterHalfAMinuteOfLateAnswersTheWholeLoadIsLetInWithinFiveSeconds() {
+        run(2, 10_000, 50, 0, false);
+        passingPerSecond = 9_000;
+        run(30, 30_000, 150, 0.9, true);
+        assertThat(run(5, 30_000, 50, 0, true)).isEqualTo(30_000);
+    }
+
+    @Test
+    void aLogThatMakesAllLateForTenSecondsLeavesRoomForTheWholeLoad() {
+        run(10, 30_000, 50, 0, false);
+        assertThat(run(10, 30_000, 150, 1, false)).isEqualTo(30_000);
+    }
+
+    /** Twice the usual load is less than the cluster was seen to decide, so it is no flood. */
+    @Test
+    void anOverloadWellAboveTheUsualLoadKeepsTheTargetWellUnderTheDeadline() {
+        run(10, 30_000, 50, 0, false);
+        run(2, 70_000, 50, 0, true);
+        run(2, 90_000, 70, 0.02, true);
+        assertThat(target.nanos()).isLessThanOrEqualTo(Nanos.millis(100));
+        assertThat(target.toleratedLateShare()).isZero();
+    }
+
     /** Gives the rate of the last period. The log takes four fifths of the latency, which no load changes. */
     private int run(int seconds, int perSecond, int latencyMillis, double lateShare, boolean isShedding) {
         long latencyNanos = Nanos.millis(latencyMillis);
@@ -51,6 +79,7 @@ class ConcurrencyLimitTest {
         int count = 0;
         for (int period = 0; period < seconds * PERIODS_PER_SECOND; period++) {
             count = (int) Math.min(offered, limit.size() * Admission.PERIOD_NANOS / latencyNanos);
+            count = Math.max(count, passingPerSecond / PERIODS_PER_SECOND);
             int inFlight = (int) (count * latencyNanos / Admission.PERIOD_NANOS);
             limit.onUsed(inFlight);
             for (int answer = 0; answer < count; answer++) {
