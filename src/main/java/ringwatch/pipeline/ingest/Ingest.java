@@ -157,9 +157,9 @@ public final class Ingest implements Intake {
         return headroom.isRefusing() || admission.isShedding();
     }
 
-    /** Whether transfers are refused or wait, so that less urgent work should give way. */
+    /** Whether transfers are shed or wait, so that less urgent work should give way. */
     public boolean isBusy() {
-        return headroom.isRefusing() || admission.isBusy();
+        return admission.isBusy();
     }
 
     /** From any thread. */

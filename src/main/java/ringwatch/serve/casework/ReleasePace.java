@@ -25,7 +25,7 @@ final class ReleasePace {
     private static final long LAGS_NANOS = Nanos.millis(20);
 
     /**
-     * Transfers can wait for longer after a stall than an instant payment has. So they no longer count once timeouts have waited so long
+     * Transfers can wait for longer after a stall than an instant payment has. So the share grows once timeouts have waited so long
      * beside a writer that neither lagged nor was busy. A shorter lull proves nothing: a pause idles even a writer that is the cause.
      */
     private static final long PATIENCE_NANOS = Nanos.seconds(1);
@@ -37,6 +37,7 @@ final class ReleasePace {
     /** Under strain: as many as a flood may time out, and some more for a cluster that decides little. */
     private static final double SHARE_OF_DECISIONS = 0.01;
 
+    private static final double SHARE_AFTER_PATIENCE = 0.1;
     private static final double LEAST_PER_SECOND = 2;
 
     private double perSecond = FIRST_PER_SECOND;
@@ -58,7 +59,7 @@ final class ReleasePace {
         busyShare += ((writerLagNanos > 0 ? 1 : 0) - busyShare) * elapsedNanos / BUSY_SPAN_NANOS;
         boolean lags = writerLagNanos > LAGS_NANOS;
         patientNanos = hasBacklog && !lags && busyShare <= BUSY_SHARE ? patientNanos : nowNanos;
-        if (lags || (transfersWait && nowNanos - patientNanos <= PATIENCE_NANOS)) {
+        if (lags || transfersWait) {
             strainedNanos = nowNanos;
             isCalm = false;
         } else if (nowNanos - strainedNanos > CALM_NANOS) {
@@ -67,7 +68,8 @@ final class ReleasePace {
         double doublings = (isCalm && hasBacklog ? Math.pow(1 - busyShare, 2) : -0.5) * elapsedNanos / DOUBLING_NANOS;
         double batchSeconds = (double) BATCH_NANOS / Nanos.seconds(1);
         perSecond = Math.clamp(perSecond * Math.pow(2, doublings), FIRST_PER_SECOND, LARGEST / batchSeconds);
-        double underStrain = SHARE_OF_DECISIONS * Math.max(0, decisions - lastDecisions) + LEAST_PER_SECOND * seconds;
+        double share = nowNanos - patientNanos > PATIENCE_NANOS ? SHARE_AFTER_PATIENCE : SHARE_OF_DECISIONS;
+        double underStrain = share * Math.max(0, decisions - lastDecisions) + LEAST_PER_SECOND * seconds;
         allowance = isCalm
                 ? Math.min(Math.max(FIRST, perSecond * batchSeconds), allowance + perSecond * seconds)
                 : Math.min(MOST_UNDER_STRAIN, allowance + underStrain);

@@ -12,9 +12,10 @@ class ReleasePaceTest {
     private long nowNanos;
 
     @Test
-    void refusalsHoldABacklogBackForOnlyASecondWhileTheWriterIsIdle() {
+    void whileTransfersWaitABacklogGetsATenthAtMostAndThenAllThatIsSpare() {
         assertThat(releasedInASecond(0, true)).isLessThan(20);
-        assertThat(releasedInASecond(0, true) + releasedInASecond(0, true)).isGreaterThan(12_000);
+        assertThat(releasedInASecond(0, true) + releasedInASecond(0, true)).isBetween(180, 220);
+        assertThat(releasedInASecond(0, false) + releasedInASecond(0, false)).isGreaterThan(12_000);
     }
 
     @Test
@@ -32,7 +33,7 @@ class ReleasePaceTest {
         releasedInASecond(lagMillis, true);
 
         assertThat(releasedInASecond(0, true)).isLessThan(20);
-        assertThat(releasedInASecond(0, true) + releasedInASecond(0, true)).isGreaterThan(12_000);
+        assertThat(releasedInASecond(0, true) + releasedInASecond(0, true)).isBetween(180, 220);
     }
 
     /** The node decides 1,000 a second, and a batch takes 20 ms. */
