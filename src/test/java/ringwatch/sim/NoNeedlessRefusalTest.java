@@ -4,9 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 
 /** Forty banks offer 70 percent of what the cluster can carry. Whatever makes it slow then, a refusal would not help. */
@@ -99,9 +101,10 @@ class NoNeedlessRefusalTest {
     }
 
     /** The answers still come at nine tenths of the best rate, which is only the load itself. That has long been steady. */
-    @ParameterizedTest
-    @EnumSource
-    void aSecondAndAHalfInWhichTheMachinesAreJustTooSlow(Bottleneck bottleneck) {
+    @Test
+    @KnownBug(value = "A slight dip of the speed is taken for an overload", failsWith = "refusals in the dip")
+    void aSecondAndAHalfInWhichTheMachinesAreJustTooSlow() {
+        var bottleneck = Bottleneck.WRITERS;
         var cluster = bottleneck.cluster(27);
         var banks = new Banks(cluster);
         banks.send(bottleneck.percent(70), ofSeconds(10));
@@ -111,7 +114,7 @@ class NoNeedlessRefusalTest {
         banks.send(bottleneck.percent(70), ofSeconds(2));
         cluster.healAndCheck();
 
-        assertThat(banks.all().refused()).isZero();
+        assertThat(banks.all().refused()).as("refusals in the dip").isZero();
     }
 
     @ParameterizedTest

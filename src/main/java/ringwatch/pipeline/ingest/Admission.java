@@ -212,10 +212,8 @@ public final class Admission {
         int closedTo = turnedAway.getAndSet(0);
         hadCrowd = closedTo > CROWD;
         report(inFlight.takeAnswers(target.slowNanos()), waitingRoom.review(stalls), nowNanos);
-        boolean keepsBest = isShedding()
-                ? target.isKept() || cluster.isStalled()
-                : cluster.queued().all() > 0;
-        cluster.endPeriod(elapsedNanos, nowNanos, keepsBest, hasBulk);
+        boolean isStuck = cluster.isStalled() && inFlight.size() >= limit.size();
+        cluster.endPeriod(elapsedNanos, nowNanos, isStuck || (isShedding() && target.isKept()), hasBulk);
         stalls.endPeriod(elapsedNanos, nowNanos, inFlight.size() >= limit.size());
         shares.endPeriod(elapsedNanos, target.slack());
         overload.endPeriod(closedTo > 0, stalls.excused() > 0, inFlight.requestSize());
@@ -237,11 +235,11 @@ public final class Admission {
     private String describe() {
         return String.format(
                 Locale.ROOT,
-                "%d in flight here, limit %d. The cluster decides %.0f a second, at best %.0f, in %.0f ms"
+                "%d in flight here, limit %d. The cluster decides %.0f a second in time, at best %.0f, in %.0f ms"
                         + " (log %.0f, target %.0f), %.1f%% late, with %d waiting",
                 inFlight.size(),
                 limit.size(),
-                cluster.rate() * (double) Nanos.seconds(1),
+                cluster.inTimeRate() * (double) Nanos.seconds(1),
                 cluster.bestIn(Nanos.seconds(1)),
                 cluster.latencyNanos() / 1e6,
                 cluster.logNanos() / 1e6,

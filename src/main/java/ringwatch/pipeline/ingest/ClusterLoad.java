@@ -35,9 +35,6 @@ final class ClusterLoad {
     /** Else the nodes that happen to be ahead would add up to more than the whole. */
     private static final double BUT_FOR_CHANCE = 0.85;
 
-    private static final long SETTLING_NANOS = Nanos.seconds(2);
-    private static final double EXCESS = 1.08;
-
     /** {@code offered} is a sum that fades. */
     private record Heard(Load load, double offered, long atNanos) {}
 
@@ -59,19 +56,14 @@ final class ClusterLoad {
     private final Rate distinct = new Rate();
     private final Rate shed = new Rate();
     private final Rate answered = new Rate();
+    private final Rate inTime = new Rate();
     private final Rate ownAnswered = new Rate();
     private double best;
 
-    /** What was offered when nothing last had to wait. */
-    private double carried;
-
-    /** The same, as a mean over a longer time. */
-    private double settled;
-
-    /** The lesser of the last two periods' rates, since the answers of a pause come in a lump. */
+    /** The lesser of the last two periods' rates in time, since the answers of a pause come in a lump. */
     private double recent;
 
-    private final double[] earlier = new double[WAVE_PERIODS];
+    private final double[] earlierInTime = new double[WAVE_PERIODS];
     private int oldestRate;
 
     /** Of the last periods with answers. */
@@ -100,6 +92,7 @@ final class ClusterLoad {
         shed.count += load.shed();
         ownAnswered.count += node == self ? load.answers().count() : 0;
         answered.count += load.answers().count();
+        inTime.count += load.answers().count() - load.answers().late();
         answers += load.answers().count();
         slow += load.answers().slow();
         late += load.answers().late();
@@ -108,25 +101,21 @@ final class ClusterLoad {
     }
 
     /**
-     * @param keepsBest a lower rate says nothing of the capacity now, since a stall, a dip or the limit itself is its cause
+     * @param keepsBest a lower rate says nothing of the capacity now, since a stall or the limit itself is its cause
      * @param hasBulk the lines of large requests wait at this node
      */
     void endPeriod(long elapsedNanos, long nowNanos, boolean keepsBest, boolean hasBulk) {
         nodes.values().removeIf(heard -> nowNanos - heard.atNanos > STALE_NANOS);
-        double before = answered.latest;
-        for (var rate : new Rate[] {offered, distinct, shed, answered, ownAnswered}) {
+        double before = inTime.latest;
+        for (var rate : new Rate[] {offered, distinct, shed, answered, inTime, ownAnswered}) {
             rate.endPeriod(elapsedNanos);
         }
         recent = queued().all() == 0 && !hasBulk
                 ? 0
-                : Math.min(answered.latest, before == 0 && best == 0 ? answered.latest : before);
+                : Math.min(inTime.latest, before == 0 && best == 0 ? inTime.latest : before);
         best *= keepsBest ? 1 : Math.exp(-(double) elapsedNanos / BEST_MEMORY_NANOS);
-        best = Math.max(best, Math.min(answered.mean, MOST_RISE * Math.min(answered.latest, earlier[oldestRate])));
-        if (queued().all() == 0 && shed.latest == 0) {
-            carried = offered.mean;
-            settled = carried + (settled - carried) * Math.exp(-(double) elapsedNanos / SETTLING_NANOS);
-        }
-        earlier[oldestRate] = answered.latest;
+        best = Math.max(best, Math.min(inTime.mean, MOST_RISE * Math.min(inTime.latest, earlierInTime[oldestRate])));
+        earlierInTime[oldestRate] = inTime.latest;
         oldestRate = (oldestRate + 1) % WAVE_PERIODS;
         if (hasAnswers()) {
             tripNanos[oldestTrip] = (long) (savingNanos / answers);
@@ -161,19 +150,13 @@ final class ClusterLoad {
         return late / answers;
     }
 
-    /** Of answers, late ones too: a slow log makes all late, and the cluster no less able. */
-    double rate() {
-        return answered.mean;
+    double inTimeRate() {
+        return inTime.mean;
     }
 
-    /** How many the highest lasting rate of the last seconds decides in so long. */
+    /** How many the highest lasting rate of the last seconds decides in time, in so long. */
     double bestIn(long nanos) {
         return best * (double) nanos;
-    }
-
-    /** The same for the load from before the present queue, if there is one. */
-    double carriedIn(long nanos) {
-        return Math.min(best, carried) * (double) nanos;
     }
 
     /** The same at the rate of this moment, which may be only a wave's. It is 0 unless transfers wait for room. */
@@ -186,9 +169,14 @@ final class ClusterLoad {
         return Math.max(FairShares.LEAST_RATE, Math.max(best, answered.mean)) * (double) nanos;
     }
 
-    /** Whether answers come at this share of the best rate. */
+    /** Whether answers, late ones too, come at over this share of the best rate. */
     boolean runsAt(double share) {
-        return answered.mean >= share * Math.max(FairShares.LEAST_RATE, best);
+        return answered.mean > share * Math.max(FairShares.LEAST_RATE, best);
+    }
+
+    /** The share of that rate at which they come, up to 1. */
+    double speed() {
+        return Math.min(1, answered.mean / atMostIn(1));
     }
 
     /** Whether the last period had under a third of the answers that the cluster can give. */
@@ -199,11 +187,6 @@ final class ClusterLoad {
     /** Whether the senders want twice what the cluster has been seen to decide. The resends after a stall make no flood. */
     boolean isFlooded() {
         return distinct.mean > 2 * atMostIn(1);
-    }
-
-    /** Whether they want more than it has lately carried, beyond chance. If not, a queue comes from a dip of the speed. */
-    boolean hasExcess() {
-        return distinct.mean > EXCESS * Math.min(best, settled);
     }
 
     /** Whether all that they send, resends too, is under this share of the best rate. */

@@ -87,9 +87,7 @@ final class ConcurrencyLimit {
         } else if (target.isQueued() && (cluster.runsAt(Overload.FULL_SPEED) || queuedPeriods > PAUSE_PERIODS)) {
             trial = Math.min(trial, mostUsed) * target.quickNanos() / cluster.latencyNanos();
         }
-        // Only the carried load gets room for a pause or a slow log. A backlog would fill it, and be late.
-        double open = isTight ? 0 : cluster.partOffered() * cluster.carriedIn(target.openNanos());
-        size = Math.max((int) open, inTime(isTight ? target.nanos() : target.restingNanos()));
+        size = inTime(isTight ? target.nanos() : target.openNanos());
         sizeForBulk = inTime(target.strictNanos());
         mostUsed = inFlight;
     }
@@ -99,9 +97,7 @@ final class ConcurrencyLimit {
         double least = cluster.equalPart() * FairShares.LEAST_RATE * (double) Math.max(nanos, cluster.latencyNanos());
         double part = isTight ? cluster.partAnswered() : cluster.partOffered();
         double proven = part * cluster.bestIn(nanos);
-        // In an overload a lump of answers proves nothing, unless the rate is still rising.
-        double recent = isTight && !cluster.runsAt(1) ? 0 : cluster.recentIn(nanos);
-        double able = Math.clamp(part * recent, proven, proven + MOST_UNPROVEN);
+        double able = Math.clamp(part * cluster.recentIn(nanos), proven, proven + MOST_UNPROVEN);
         return (int) (1 + Math.max(least, able));
     }
 }

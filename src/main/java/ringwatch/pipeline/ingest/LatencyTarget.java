@@ -79,8 +79,7 @@ final class LatencyTarget {
     private int heldPeriods;
     private double meanNanos;
     private int usualPeriods;
-    private double usualNanos;
-    private double usualLogNanos;
+    private double usualBeyondLogNanos;
     private double usualLateShare;
     private double usualRate;
 
@@ -114,7 +113,7 @@ final class LatencyTarget {
 
     /** An answer that is quicker than this met no queue to speak of. */
     long quickNanos() {
-        return Math.clamp(nanosAt(0) + (long) (usualNanos - usualLogNanos), nanosAt(QUICK), slowNanos());
+        return Math.max(nanosAt(QUICK), usualNanos());
     }
 
     /** Many answers that are slower than this mean that some will soon be late. */
@@ -166,9 +165,9 @@ final class LatencyTarget {
 
     private void learn() {
         usualPeriods = Math.min(usualPeriods + 1, USUAL_PERIODS);
-        usualNanos += ((double) cluster.latencyNanos() - usualNanos) / usualPeriods;
-        usualLogNanos += ((double) cluster.logNanos() - usualLogNanos) / usualPeriods;
-        usualRate += (cluster.rate() - usualRate) / usualPeriods;
+        usualBeyondLogNanos +=
+                ((double) (cluster.latencyNanos() - cluster.logNanos()) - usualBeyondLogNanos) / usualPeriods;
+        usualRate += (cluster.inTimeRate() - usualRate) / usualPeriods;
         usualLateShare += (cluster.lateShare() - usualLateShare) / usualPeriods;
     }
 
@@ -182,16 +181,15 @@ final class LatencyTarget {
         boolean isTooSlow = cluster.latencyNanos()
                 > (isFlooded ? restingNanos() : Math.max(slowNanos(), cluster.logNanos() + 2 * LEAST_QUEUE_NANOS));
         heldPeriods = isHolding && !cluster.isStalled() ? heldPeriods + 1 : 0;
-        boolean hasRateToSpare = cluster.runsAt(LEAST_KEPT) && cluster.rate() > OVER_USUAL * usualRate;
+        boolean hasRateToSpare = cluster.runsAt(LEAST_KEPT) && cluster.inTimeRate() > OVER_USUAL * usualRate;
         boolean mayFall =
                 heldPeriods > SETTLING_PERIODS && (isTooSlow || (hasRateToSpare && (isFlooded || !isOftenLate())));
         double steps = mayFall ? Math.min(MOST_STEPS, excess - 1) : isQueued() ? -1 : -MOST_STEPS / 2.0;
         // With no queue in the cluster, the limit is all that keeps its rate down.
         steps = cluster.latencyNanos() < nanosAt(LOWEST) ? -MOST_STEPS : steps;
         double unqueued = (double) queuedNanos() / (double) restingNanos();
-        // However late the answers are, the limit keeps room for half of those that come. So it is back as soon as they
-        // are.
-        double floor = LEAST_SHARE * Math.min(1, cluster.rate() / cluster.atMostIn(1));
+        // However late the answers are, the limit keeps room for half of those that come. So it recovers with them.
+        double floor = LEAST_SHARE * cluster.speed();
         double least = cluster.lateShare() > LEAST_SHARE ? 0 : isTooSlow || isFlooded ? LEAST_SHARE : unqueued;
         // Answers come in lumps, so a limit is never all used. Where trips are long that keeps the rate down, so it
         // grows until they take their time.
@@ -207,7 +205,7 @@ final class LatencyTarget {
      * Some timeouts cost less than that, except in a flood, or once it decides well over its usual load.
      */
     private boolean needsRoom() {
-        boolean isWellOver = usualPeriods > KNOWN_PERIODS && cluster.rate() > WELL_OVER_USUAL * usualRate;
+        boolean isWellOver = usualPeriods > KNOWN_PERIODS && cluster.inTimeRate() > WELL_OVER_USUAL * usualRate;
         return !isFlooded && (isOftenLate() || (hasLongTrips() && !isWellOver));
     }
 
@@ -220,9 +218,8 @@ final class LatencyTarget {
         return Math.max(restingNanos(), needsRoom() ? roomyNanos : 0);
     }
 
-    /** It does not follow the log's time, which on real machines grows with the load. The target would then chase its own queue. */
     private long usualNanos() {
-        return Math.clamp((long) usualNanos, nanosAt(0), slowNanos());
+        return Math.min(nanosAt(0) + (long) usualBeyondLogNanos, slowNanos());
     }
 
     private long queuedNanos() {

@@ -11,7 +11,7 @@ final class Overload {
     /** The longest stall that is sat out. */
     static final long STALL_NANOS = Nanos.millis(1250);
 
-    /** The cluster is full while answers wait inside it, though it runs at this share of its best rate, and is offered more. */
+    /** The cluster is full while answers wait inside it, though it runs at this share of its best rate. */
     static final double FULL_SPEED = 0.9;
 
     /** A burst fills it for so long, and chance for as long as so many requests take. No more than the last is remembered. */
@@ -122,10 +122,8 @@ final class Overload {
 
     private void noteFullness(Load.Queued queued, boolean hasExcuse, double requestSize) {
         // Just after shedding, a queue is that of the resends. Their timeouts cost speed, so it would pass for a dip.
-        boolean isFull = ((cluster.hasExcess() && cluster.runsAt(FULL_SPEED))
-                        || cluster.isFlooded()
-                        || unshedNanos < RESENDS_NANOS)
-                && target.isQueued()
+        boolean isFull = (cluster.runsAt(FULL_SPEED) || unshedNanos < RESENDS_NANOS)
+                && (target.isQueued() || cluster.shedsOver(LEAST_SHED))
                 && (!hasExcuse || queued.overdue() > cluster.atMostIn(2 * FEW_NANOS));
         fullNanos = Math.clamp(fullNanos + (isFull ? 1 : -1) * Admission.PERIOD_NANOS, 0, LONGEST_FULL_NANOS);
         double size = Math.max(requestSize, queued.overdue() / (double) Math.max(1, queued.overdueRequests()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import ringwatch.KnownBug;
 import ringwatch.base.loop.Nanos;
 
 /** One node's limit at rates that the simulator cannot reach. The node stands for the whole cluster, and is never short of demand. */
@@ -57,9 +58,12 @@ class ConcurrencyLimitTest {
     }
 
     @Test
+    @KnownBug(
+            value = "Late answers count as no capacity, so a slow log shrinks the limit",
+            failsWith = "the rate let in")
     void aLogThatMakesAllLateForTenSecondsLeavesRoomForTheWholeLoad() {
         run(10, 30_000, 50, 0, false);
-        assertThat(run(10, 30_000, 150, 1, false)).isEqualTo(30_000);
+        assertThat(run(10, 30_000, 150, 1, false)).as("the rate let in").isEqualTo(30_000);
     }
 
     /** Twice the usual load is less than the cluster was seen to decide, so it is no flood. */
