@@ -346,7 +346,7 @@ final class Parts {
                 outbox,
                 new Amendments(front, ledger, outbox, comingFlags, parcels.packer(), keyring::adminTokenHash),
                 headroom,
-                new Admission(front, mesh, broadcast, ledger, hardSearches, deadline),
+                new Admission(front, mesh, broadcast, ledger, hardSearches, presence, deadline),
                 lookup);
         var inquiries = new Inquiries(front, ledger, outbox, shards.query(), machine.heap());
         casework = new Casework(readers, inquiries, new Casework.Front(front, ledger, pulse, ExpiryPause.of(config)));

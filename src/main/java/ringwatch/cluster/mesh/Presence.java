@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import ringwatch.base.loop.Loop;
@@ -229,6 +230,15 @@ public final class Presence {
     /** However old. */
     public Optional<NodeStatus> lastStatus(int node) {
         return Optional.ofNullable(peer(node).status);
+    }
+
+    /** The positions of the transfers whose searches have proved hard on another node, which is still at them. */
+    public Set<Long> hardElsewhere() {
+        return statuses()
+                .filter(status -> status.id() != mesh.self() && canCheck(status.id()))
+                .flatMap(status -> status.hardChecks().stream())
+                .flatMap(hard -> hard.positions().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Of all nodes heard from lately, this one included. */

@@ -3,8 +3,6 @@ package ringwatch.pipeline.check;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
@@ -76,7 +74,8 @@ public final class Takeover {
             dueThrough[rank] = announced.at(nowNanos - deadline.stretch((rank + 1 + extraSteps) * STEP_NANOS));
         }
         dueThrough[0] = Math.max(dueThrough[0], inheritedThrough);
-        var searched = searchedPositions();
+        // This node's own are left out: it may be running them for an owner that has died.
+        var searched = presence.hardElsewhere();
         var busy = ownHardChecks();
         var mine = new LongArrayList();
         ledger.owed().through(dueThrough[0]).forEach(subject -> {
@@ -93,15 +92,6 @@ public final class Takeover {
         if (!mine.isEmpty()) {
             worker.assign(self, mine.toLongArray(), Worker.LATE);
         }
-    }
-
-    /** This node's own are left out: it may be running them for an owner that has died. */
-    private Set<Long> searchedPositions() {
-        return presence.statuses()
-                .filter(status -> status.id() != self && presence.canCheck(status.id()))
-                .flatMap(status -> status.hardChecks().stream())
-                .flatMap(hard -> hard.positions().stream())
-                .collect(Collectors.toSet());
     }
 
     private Map<String, Integer> ownHardChecks() {

@@ -11,6 +11,7 @@ import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.feed.Broadcast;
 import ringwatch.cluster.ledger.Ledger;
 import ringwatch.cluster.mesh.Mesh;
+import ringwatch.cluster.mesh.Presence;
 import ringwatch.pipeline.check.SearchCosts;
 
 /**
@@ -70,7 +71,13 @@ public final class Admission {
     private long loggedNanos;
 
     public Admission(
-            Loop loop, Mesh mesh, Broadcast broadcast, Ledger ledger, SearchCosts searches, Deadline deadline) {
+            Loop loop,
+            Mesh mesh,
+            Broadcast broadcast,
+            Ledger ledger,
+            SearchCosts searches,
+            Presence presence,
+            Deadline deadline) {
         this.deadline = deadline;
         this.self = mesh.self();
         this.broadcast = broadcast;
@@ -80,7 +87,7 @@ public final class Admission {
         limit = new ConcurrencyLimit(cluster, target);
         overload = new Overload(cluster, target);
         stalls = new Stalls(cluster, loop.nowNanos());
-        inFlight = new InFlight(ledger, searches, deadline, limit);
+        inFlight = new InFlight(ledger, searches, presence, deadline, limit);
         limiter = new Limiter(limit, inFlight, cluster, overload, deadline);
         periodStartNanos = loop.nowNanos();
         reportsUntilNanos = periodStartNanos;
@@ -209,6 +216,7 @@ public final class Admission {
             return;
         }
         periodStartNanos = nowNanos;
+        inFlight.reviewHelpers();
         int closedTo = turnedAway.getAndSet(0);
         hadCrowd = closedTo > CROWD;
         report(inFlight.takeAnswers(target.slowNanos()), waitingRoom.review(stalls), nowNanos);

@@ -2,9 +2,11 @@ package ringwatch.pipeline.ingest;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import ringwatch.base.loop.Deadline;
 import ringwatch.base.loop.Nanos;
 import ringwatch.cluster.ledger.Ledger;
+import ringwatch.cluster.mesh.Presence;
 import ringwatch.pipeline.check.SearchCosts;
 import ringwatch.pipeline.check.Timeline;
 
@@ -16,17 +18,19 @@ final class InFlight {
     /** The promise at the client. Slower answers count as this slow. */
     private static final long DEADLINE_NANOS = Deadline.SHORTEST.toNanos();
 
-    /** A check that takes longer is a hard one on another node, or stuck. {@link Backlogs} guards against many of those. */
+    /** A check that takes longer is stuck. {@link Backlogs} guards against many of those. */
     private static final long LONGEST_NANOS = Nanos.seconds(2);
 
     private final Ledger ledger;
     private final SearchCosts searches;
+    private final Presence presence;
     private final Deadline deadline;
     private final ConcurrencyLimit limit;
 
     /** Answered, and still being checked. The concurrency limit bounds them. */
     private final List<Ticket> unchecked = new ArrayList<>();
 
+    private Set<Long> hardElsewhere = Set.of();
     private int size;
     private int timely;
     private double requestSize = 1;
@@ -39,9 +43,10 @@ final class InFlight {
     private long sumNanos;
     private long savingNanos;
 
-    InFlight(Ledger ledger, SearchCosts searches, Deadline deadline, ConcurrencyLimit limit) {
+    InFlight(Ledger ledger, SearchCosts searches, Presence presence, Deadline deadline, ConcurrencyLimit limit) {
         this.ledger = ledger;
         this.searches = searches;
+        this.presence = presence;
         this.deadline = deadline;
         this.limit = limit;
     }
@@ -79,6 +84,11 @@ final class InFlight {
         }
     }
 
+    /** A helper may have the check of a transfer that has timed out, and only its status tells that it has proved hard. */
+    void reviewHelpers() {
+        hardElsewhere = unchecked.isEmpty() ? Set.of() : presence.hardElsewhere();
+    }
+
     void removeChecked(long nowNanos) {
         unchecked.removeIf(ticket -> {
             boolean isDone = !isRunning(ticket, nowNanos);
@@ -98,16 +108,20 @@ final class InFlight {
         return taken;
     }
 
+    private boolean isHard(Ticket ticket) {
+        return searches.isHard(ticket.position) || hardElsewhere.contains(ticket.position);
+    }
+
     private boolean isRunning(Ticket ticket, long nowNanos) {
         return ledger.owed().contains(ticket.position)
-                && !searches.isHard(ticket.position)
+                && !isHard(ticket)
                 && nowNanos - ticket.letInNanos < LONGEST_NANOS;
     }
 
     private void remove(Ticket ticket, boolean timedOut, long nowNanos) {
         size--;
         ticket.submission.sender.inFlight--;
-        if (timedOut && searches.isHard(ticket.position)) {
+        if (timedOut && isHard(ticket)) {
             return;
         }
         long tookNanos = nowNanos - ticket.letInNanos - ticket.untimedNanos;
