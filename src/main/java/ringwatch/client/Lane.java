@@ -160,6 +160,7 @@ final class Lane extends VerticleBase {
         for (int i = 0; i < count; i++) {
             var exchange = waiting.remove();
             boolean isSmall = exchange.call.isSmallTransfer();
+            budget.onNewCall();
             exchange.attempt(stays || (isSmall && together % MOST_TOGETHER != 0));
             together = isSmall ? together + 1 : 0;
         }
@@ -288,7 +289,6 @@ final class Lane extends VerticleBase {
             if (status == REFUSED) {
                 refusals++;
                 allRefusals.increment();
-                budget.onRefused();
             }
             boolean again = status == REFUSED || (call.repeatable() && (isUnserved || status == UNKNOWN));
             again |= status == OVERTAKEN && call.isChunk();
@@ -299,8 +299,8 @@ final class Lane extends VerticleBase {
                 retryIn(leastMillis >= 0 ? spreadMillis(leastMillis, refusals) : pauseMillis(retries));
             } else if (call.isTransfers()) {
                 endTransfers(link, status, body);
-                if (!again) {
-                    budget.onGotThrough(hasToken, System.nanoTime() - attemptNanos);
+                if (hasToken && !again) {
+                    budget.onGotThrough();
                 }
             } else if (isInDoubt() && (status == REFUSED || status == OVERTAKEN || isUnserved)) {
                 // Each of these would say that nothing was saved.

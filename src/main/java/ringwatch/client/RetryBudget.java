@@ -4,22 +4,14 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * Keeps transfers that are sent again from adding to the overload that turned them away. Each needs a token, and earns
- * more than that if it finds the cluster at ease, and less if not. So resends take what the cluster has to spare, and fall to a
- * trickle as soon as it slows down or refuses, which lets the new transfers through. The oldest goes first. Owned by a lane's thread.
+ * Keeps transfers that are sent again from adding to the overload that turned them away. Each needs a token, and gives it back
+ * if it gets through. So resends that succeed go as fast as they are answered, and those that fail are held to a tenth of the
+ * new transfers, and a trickle. The oldest goes first. Owned by a lane's thread.
  */
 final class RetryBudget {
     static final int MOST_TOKENS = 512;
-    static final int TOKENS_PER_SECOND = 100;
-
-    /** An answer is prompt within this time, or within twice that of the quickest, for a cluster that is far away. */
-    static final long PROMPT_NANOS = 80_000_000;
-
-    /** The cluster is at ease if it is prompt, and has refused nothing for so long. Its shedding ends in half of that. */
-    static final long UNREFUSED_NANOS = 1_000_000_000;
-
-    private static final double EARNED_AT_EASE = 1.125;
-    private static final double EARNED_UNDER_STRAIN = 0.625;
+    static final int TOKENS_PER_SECOND = 500;
+    private static final double TOKENS_PER_NEW_CALL = 0.1;
 
     /** A call whose pause is over. */
     interface Retry {
@@ -38,13 +30,10 @@ final class RetryBudget {
     private final Queue<Retry> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.startNanos() - b.startNanos()));
     private double tokens = MOST_TOKENS;
     private long tickNanos;
-    private long refusedNanos;
-    private long quickestNanos = Long.MAX_VALUE / 2;
     private boolean isReleasing;
 
     RetryBudget(long nowNanos) {
         tickNanos = nowNanos;
-        refusedNanos = nowNanos - UNREFUSED_NANOS;
     }
 
     void offer(Retry retry) {
@@ -52,18 +41,14 @@ final class RetryBudget {
         release();
     }
 
-    void onRefused() {
-        refusedNanos = tickNanos;
+    void onNewCall() {
+        earn(TOKENS_PER_NEW_CALL);
     }
 
-    /** A call needs no further attempt, and its last took so long. */
-    void onGotThrough(boolean hadToken, long tookNanos) {
-        quickestNanos = Math.min(quickestNanos, tookNanos);
-        if (hadToken) {
-            boolean isPrompt = tookNanos <= Math.max(PROMPT_NANOS, 2 * quickestNanos);
-            earn(isPrompt && tickNanos - refusedNanos >= UNREFUSED_NANOS ? EARNED_AT_EASE : EARNED_UNDER_STRAIN);
-            release();
-        }
+    /** A call that had a token needs no further attempt. */
+    void onGotThrough() {
+        earn(1);
+        release();
     }
 
     void tick(long nowNanos) {

@@ -20,49 +20,21 @@ class RetryBudgetTest {
         LongStream.of(7, 5, 6).forEach(this::offer);
         assertThat(sent).isEmpty();
 
-        budget.onGotThrough(true, 20_000_000);
-        budget.onGotThrough(true, RetryBudget.PROMPT_NANOS);
+        budget.onGotThrough();
+        budget.onGotThrough();
 
         assertThat(sent).containsExactly(5L, 6L);
     }
 
     @Test
-    void resendsThatFailAreHeldToATrickle() {
+    void resendsThatFailAreHeldToATenthOfNewCallsAndATrickle() {
         spendAll();
         LongStream.range(0, 1000).forEach(this::offer);
 
-        IntStream.range(0, 1000).forEach(_ -> budget.onGotThrough(false, 20_000_000));
+        IntStream.range(0, 1005).forEach(_ -> budget.onNewCall());
         budget.tick(200_000_000);
 
-        assertThat(sent).hasSize(RetryBudget.TOKENS_PER_SECOND / 5);
-    }
-
-    @Test
-    void resendsGrowWhileTheyAreAnsweredPromptlyAndDwindleWhileNot() {
-        spendAll();
-
-        assertThat(sentAfterEightyAnswersIn(20)).isEqualTo(90);
-        assertThat(sentAfterEightyAnswersIn(80)).isEqualTo(90);
-        assertThat(sentAfterEightyAnswersIn(81)).isEqualTo(50);
-    }
-
-    @Test
-    void aDistantClusterIsSlowOnlyBeyondTwiceItsQuickestAnswer() {
-        spendAll();
-
-        assertThat(sentAfterEightyAnswersIn(200)).isEqualTo(90);
-        assertThat(sentAfterEightyAnswersIn(400)).isEqualTo(90);
-        assertThat(sentAfterEightyAnswersIn(401)).isEqualTo(50);
-    }
-
-    @Test
-    void theyDwindleForASecondAfterAnyRefusal() {
-        spendAll();
-
-        budget.onRefused();
-        assertThat(sentAfterEightyAnswersIn(20)).isEqualTo(50);
-        budget.tick(RetryBudget.UNREFUSED_NANOS);
-        assertThat(sentAfterEightyAnswersIn(20)).isEqualTo(90);
+        assertThat(sent).hasSize(100 + RetryBudget.TOKENS_PER_SECOND / 5);
     }
 
     @Test
@@ -75,13 +47,6 @@ class RetryBudgetTest {
 
         assertThat(givenUp).containsExactly(1L, 2L);
         assertThat(sent).isEmpty();
-    }
-
-    private int sentAfterEightyAnswersIn(long millis) {
-        LongStream.range(0, 1000).forEach(this::offer);
-        sent.clear();
-        IntStream.range(0, 80).forEach(_ -> budget.onGotThrough(true, millis * 1_000_000));
-        return sent.size();
     }
 
     private void spendAll() {

@@ -149,7 +149,8 @@ class RingwatchClientTest {
                 assertThat(reply.text()).isEqualTo("busy");
             });
             assertThat((long) node.seen.size() - crowd)
-                    .isLessThanOrEqualTo(RetryBudget.MOST_TOKENS + seconds * RetryBudget.TOKENS_PER_SECOND);
+                    .isLessThanOrEqualTo(
+                            RetryBudget.MOST_TOKENS + crowd / 10 + seconds * RetryBudget.TOKENS_PER_SECOND);
         }
     }
 
