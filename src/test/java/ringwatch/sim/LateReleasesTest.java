@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ import ringwatch.base.model.Name;
 import ringwatch.base.model.Row;
 import ringwatch.base.model.Rules;
 import ringwatch.base.model.Transfer;
+import ringwatch.pipeline.ingest.Receipt;
 
 /** What becomes of timeouts whose checks end late. {@link CleanTimeoutsAreReleased} watches all other stories too. */
 class LateReleasesTest {
@@ -119,7 +122,7 @@ class LateReleasesTest {
         var away = cluster.hosts.get(3);
         var thaw = cluster.faults.freeze(away);
         cluster.runFor(ofSeconds(2));
-        staff.save(null, mule("SUSPECT", false), ON);
+        staff.<Optional<Receipt>>await(then -> sendThroughNodeZero(then, mule("SUSPECT", false), ON));
         thaw.run();
         cluster.runFor(ofSeconds(1));
         cluster.save(harmless("later", 1));
@@ -127,11 +130,7 @@ class LateReleasesTest {
         cluster.faults.freeze(away);
         cluster.runFor(ofSeconds(8));
 
-        // The frozen node would never answer.
-        var live = cluster.hosts.getFirst();
-        var cleared = List.<Event>of(mule("SUSPECT", true));
-        live.observer.accept(new Seen.Sent(cleared, null));
-        live.call(node -> node.intake().save(live.amendment(cleared)), _ -> {});
+        sendThroughNodeZero(_ -> {}, mule("SUSPECT", true));
         cluster.runFor(ofSeconds(10));
 
         assertThat(objected).allMatch(each -> deedsOn(each).equals(List.of("release by late_check")));
@@ -206,6 +205,13 @@ class LateReleasesTest {
                 cluster.witness.rows.size() - transfers.size(), cluster.witness.rows.size());
         assertThat(rows).allMatch(Row::timedOut);
         return List.copyOf(rows);
+    }
+
+    /** The staff pick any node, and a frozen one would never answer. */
+    private void sendThroughNodeZero(Consumer<Optional<Receipt>> then, Event... events) {
+        var live = cluster.hosts.getFirst();
+        live.observer.accept(new Seen.Sent(List.of(events), null));
+        live.call(node -> node.intake().save(live.amendment(List.of(events))), then);
     }
 
     private List<String> deedsOn(Transfer transfer) {

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -282,8 +283,19 @@ final class Members implements AutoCloseable {
         });
     }
 
-    /** Keeps a copy of an idle member's folder as it is now. It may still be renaming a small file. */
+    /** Keeps a copy of a member's folder as it is now. A new leader's first entry renames the open segment, and may come at any time. */
     void photograph(int node) throws IOException {
+        try {
+            copyFolderOf(node);
+        } catch (NoSuchFileException renamed) {
+            if (!renamed.getFile().contains("log_inprogress")) {
+                throw renamed;
+            }
+            photograph(node);
+        }
+    }
+
+    private void copyFolderOf(int node) throws IOException {
         var copy = root.resolve("old-" + node);
         FileUtils.deleteFully(copy);
         Files.walkFileTree(folder(node), new SimpleFileVisitor<>() {
