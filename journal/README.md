@@ -30,14 +30,17 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [a-site-returns](a-site-returns.md) | Why a site's return did more harm than its loss | Current |
 | [round-trips-between-sites](round-trips-between-sites.md) | From six round trips to three or five | Current |
 | [starved-machines](starved-machines.md) | Moving work by strain, and a budget for urgent packets | Current |
+| [the-price-of-urgency](the-price-of-urgency.md) | Why fewer urgent packets lost | Current |
 | [what-slows-the-log](what-slows-the-log.md) | Steal, far more than the feed. Moving the lead by it, compressing, and trimming in steps | Current, but steal no longer moves the lead |
 | [a-fourth-seat](a-fourth-seat.md) | A site that is away lends one of its seats | Replaced by the next, from format 6 |
 | [six-seats](six-seats.md) | A log that goes on by itself, and the model that checks it | Current |
 | [outliving-a-move](outliving-a-move.md) | Somebody can be elected at every step of a move, and no seat is lent | Current |
 | [founding-once](founding-once.md) | No setting lets emptied nodes begin a new history | Current |
-| [the-price-of-a-move](the-price-of-a-move.md) | The lead moves only once staying has cost as much | Current |
+| [the-price-of-a-move](the-price-of-a-move.md) | The lead moves only once staying has cost as much | Current, at the next one's price |
+| [a-cheaper-move](a-cheaper-move.md) | A move costs little, so a slow leader is left sooner | Current |
 | [a-starved-member](a-starved-member.md) | Electing a sound member when a site is lost, and needless moves | Current |
-| [a-trip-through-the-log](a-trip-through-the-log.md) | Every millisecond of a trip, and how often to make an entry | Current |
+| [a-trip-through-the-log](a-trip-through-the-log.md) | Every millisecond of a trip, and how often to make an entry | Current, as changed by the next |
+| [a-shorter-trip](a-shorter-trip.md) | Closer entries, and followers that learn of a commit by themselves | Current |
 | [mirrors](mirrors.md) | Further zones on the same data | Current |
 | [stamps-need-three-clocks](stamps-need-three-clocks.md) | Refusing a stamp that may be wrong | Current |
 | [certificates](certificates.md) | New certificates without a restart | Current |
@@ -81,6 +84,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [what-a-reason-does](what-a-reason-does.md) | Actions, floors and banks, and what a row stores | Current |
 | [backtest](backtest.md) | Judging again without touching live checks | Current |
 | [near-mule](near-mule.md), [mule-crowds](mule-crowds.md), [storing-the-mule-filter](storing-the-mule-filter.md) | The first mule check | Replaced by mules-in-memory |
+| [ordinary-acts](ordinary-acts.md) | What a flag on a provider and a retention cost | Current |
 | [a-mule-filter-for-a-year](a-mule-filter-for-a-year.md) | What a year needs of the mule filter, and a full filter that goes on | Current |
 
 ## Storage
@@ -130,6 +134,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | Entry | Decides | State |
 | --- | --- | --- |
 | [admission](admission.md) | How much to let in | Replaced by one-queue |
+| [a-dip-near-the-capacity](a-dip-near-the-capacity.md) | Why a dip is still shed, and what gives way | Current |
 | [rationing](rationing.md) | When refusals begin and end, and whom they meet | Replaced by the next |
 | [one-queue](one-queue.md) | Where a backlog waits, and who is shed | Current, but for its limits |
 | [after-a-stall-or-a-flood](after-a-stall-or-a-flood.md) | Why a stall's queue was shed, and starved nodes in a flood | Replaced by one-limit |
@@ -166,6 +171,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [the-cost-of-a-release](the-cost-of-a-release.md) | Why a release took 9 ms, and what replaced its questions | Current |
 | [a-switch-and-a-bridge](a-switch-and-a-bridge.md) | One token for all banks, and exactly one reply in Kafka | Current, as changed by the next |
 | [a-lane-for-each-bank](a-lane-for-each-bank.md) | One bank's topic stops no other, and what that costs | Current |
+| [the-bridges-turn](the-bridges-turn.md) | Where the lanes lose their time | Current |
 | [banks-share-the-work](banks-share-the-work.md) | What a bank may see and do, paged queues, and the report | Current |
 | [what-a-bank-may-flag](what-a-bank-may-flag.md) | Exempt and large accounts are left to the hub's staff | Current |
 | [long-reads](long-reads.md) | A report and a search for waiting payments go on while the caller waits | Current |
@@ -186,7 +192,10 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [warm-up](warm-up.md) | Warming a node before it is ready | Current |
 | [a-flight-record](a-flight-record.md) | What the worst seconds were made of | Current |
 | [rehearsing-the-bad-second](rehearsing-the-bad-second.md) | Warming the code of stalls, floods and elections | Current |
+| [compiling-in-smaller-pieces](compiling-in-smaller-pieces.md) | Less inlining, so that a trap throws less away | Current |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase at full size, beside the hardware's limit | Current |
+| [where-the-time-goes-in-0.5](where-the-time-goes-in-0.5.md) | The same, with closer entries and a new compiler setting | Current |
+| [what-could-be-deleted](what-could-be-deleted.md) | Why the code did not shrink | Current |
 | [stalls](stalls.md) | The collector, the C heap and upkeep | Current, but upkeep goes in turns |
 | [a-compiler-bug](a-compiler-bug.md) | One optimisation of the JVM stays off | Current |
 | [finding-node-processes](finding-node-processes.md) | Which process is a node | Current |
@@ -223,6 +232,7 @@ figures of their day. [The manual](../docs/architecture.md) describes today's co
 | [an-hour-under-faults](an-hour-under-faults.md) | A soak with a retention | Before 0.1.0 |
 | [first-end-to-end](first-end-to-end.md) | The first version that worked | Before 0.1.0 |
 | [what-the-fixes-of-0.5-cost](what-the-fixes-of-0.5-cost.md) | The main job before and after the first fixes, and what testers found in them | After 0.4.0 |
+| [the-ways-against-0.4.0](the-ways-against-0.4.0.md) | Each way in and out, against the last release | After 0.4.0 |
 
 ## Bugs
 

@@ -3,7 +3,7 @@
 ## The problem
 
 0.4.0 refused loads that it could carry: 55,000 a second on one machine, beside a slow leader, and for 80 s after a power cut. In a flood its target rose above the deadline.
-A review blamed admission for taking recent demand for its capacity. **We changed that, it was worse on a real machine, and we took it back.** What stayed is smaller: bounds on the target, and resends and releases that give way. Admission is no simpler than it was.
+A review blamed admission for taking recent demand for its capacity. **We changed that, it was worse on a real machine, and we took it back.** What stayed is smaller: bounds on the target, and releases that give way. Resends that gave way were [taken back too](bugs/overload/backlogs-pushed-new-transfers-out.md), but are in the figures below. Admission is no simpler than it was.
 
 ## What real nodes showed
 

@@ -47,6 +47,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A connection that broke in its first head wrote an error into the log](api/broken-connections-filled-the-log.md)
 - [A caller with no token could end a node, or keep everybody out](api/callers-with-no-token.md)
 - [The install recipe put every key on every host](api/every-host-got-every-key.md)
+- [Nothing bounded the mules that banks flag, or the tokens](api/flags-and-tokens-had-no-bound.md)
 - [Lines that need a second approval spoiled their neighbours](api/lines-that-wait-spoiled-their-neighbours.md)
 - [A flood of made-up codes kept people from signing in](api/made-up-codes-kept-people-out.md)
 - [Under second approvals, one admin could get a held payment approved](api/one-admin-took-facts-from-the-checks.md)
@@ -68,6 +69,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 - [A bank released a payment that joined a taken case](casework/a-bank-released-in-a-taken-case.md)
 - [A bank released a timeout that would have been held](casework/a-bank-released-what-old-rules-would-have-held.md)
+- [A bank could be forgotten when its token expired](casework/a-bank-was-forgotten-with-its-token.md)
 - [Opening a case from a forgotten alert made no case, and ended every export](casework/a-case-was-opened-from-a-forgotten-alert.md)
 - [A timeout never expired once a case had been opened from its weak alert](casework/a-cleared-weak-case-never-expired.md)
 - [An action that kept a case as it was got 200, and was not saved](casework/a-correction-was-taken-for-a-resend.md)
@@ -148,8 +150,10 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A neighbour was shown with transfers that were forgotten](casework/neighbours-counted-forgotten-transfers.md)
 - [A declined request about a flag stopped counting](casework/old-declines-stopped-counting.md)
 - [One hold that was dated ahead stopped all later ones from expiring](casework/one-hold-dated-ahead-stopped-expiry.md)
+- [Under second approvals, one analyst ended an account's reports](casework/one-name-ended-reports.md)
 - [One name, or two analysts, got round second approvals](casework/one-name-got-round-second-approvals.md)
 - [One `reopen` that reached two nodes at once counted twice](casework/one-reopen-counted-twice.md)
+- [An action weighs only some of the cases around it](casework/only-the-newest-cases-were-weighed.md)
 - [Pages and pictures misled](casework/pages-and-pictures-misled.md)
 - [Pages promised flags, passed over news, and hid transfers](casework/pages-that-hid-or-promised-things.md)
 - [Pages counted a colleague's warning as seen without showing it](casework/pages-vouched-for-unshown-warnings.md)
@@ -220,6 +224,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 ## The Java client
 
+- [A client that fell behind sent everything again, and stayed behind](client/a-client-that-fell-behind-stayed-behind.md)
 - [A lost name server hid nodes from commands, and targets from exports](client/a-lost-name-server-hid-nodes-and-targets.md)
 - [A lost name server stopped the archiver](client/a-lost-name-server-stopped-the-archiver.md)
 - [A proxy's 503 hid a change that was saved](client/a-proxys-503-hid-a-saved-change.md)
@@ -256,6 +261,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A leader that was elected during a move skipped the old seats (mended)](cluster/a-new-leader-skipped-the-old-seats.md)
 - [A node could begin twice at one start, and then halt or lose edges](cluster/a-node-began-twice.md)
 - [A one-way firewall hid alerts](cluster/a-one-way-firewall-hid-alerts.md)
+- [A node's pause of a tenth of a second stopped an upgrade](cluster/a-pause-of-a-node-stopped-an-upgrade.md)
 - [A planned stop shrank the log to five (mended)](cluster/a-planned-stop-shrank-the-log.md)
 - [A proposal that met its leader stepping down could end the node](cluster/a-proposal-met-a-leader-stepping-down.md)
 - [A node that reached no copy of some shard stayed ready, and showed no alert](cluster/a-ready-node-that-shows-no-alert.md)
@@ -266,9 +272,11 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A returning node knew nobody](cluster/a-returning-node-knew-nobody.md)
 - [One rotten segment made six members wait for a dead one (mended)](cluster/a-rotten-segment-made-six-wait.md)
 - [A site was ready before the log had its sixth seat again (mended)](cluster/a-site-was-ready-before-its-seat.md)
+- [A slow leader stayed while admission refused (mended)](cluster/a-slow-leader-stayed-while-admission-refused.md)
 - [A node whose writer stalled as it got back in touch refused transfers](cluster/a-stalled-writer-refused-after-a-return.md)
 - [A start of all nodes waits for a dead member (mended for planned stops, and with six nodes)](cluster/a-start-waits-for-a-dead-member.md)
 - [A node that took a leaver's seat stayed unready for ten seconds](cluster/a-successor-waited-for-a-sixth-seat.md)
+- [A test took a resend's answer for its bare row](cluster/a-test-took-a-resends-answer-for-its-row.md)
 - [An `up` that waited for a node kept another `up` from starting it](cluster/a-waiting-up-kept-another-out.md)
 - [Certificates passed their check and failed in use](cluster/certificates-passed-their-check-and-failed-in-use.md)
 - [Two faults that a halved load had hidden](cluster/distant-sites-at-their-first-load.md)
@@ -301,6 +309,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Three faults of Ratis 3.3.0 (mended)](cluster/three-faults-of-ratis.md)
 - [Two commands created one cluster, and it refused its own admin token](cluster/two-commands-created-one-cluster.md)
 - [After a site is declared lost, another holds three seats (no cure exists)](cluster/two-sites-cannot-lose-either.md)
+- [Two tests had passed by chance](cluster/two-tests-passed-by-chance.md)
 - [`up` waited for a node that had left](cluster/up-waited-for-a-node-that-had-left.md)
 - [Requests that waited slowed every outcome, and large ones piled up](cluster/waiting-requests-slowed-every-outcome.md)
 
@@ -325,6 +334,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [Kafka lost results and kept their bookmark](exports/kafka-lost-results-and-kept-their-bookmark.md)
 - [An exporter that was lost in the middle of a page locked out the others](exports/lost-exporter-locked-out-the-others.md)
 - [One bank's topic stopped the bridge for all banks](exports/one-banks-topic-stopped-the-bridge.md)
+- [The bridge kept to nodes that had left](exports/the-bridge-kept-to-nodes-that-had-left.md)
 - [The bridge left records unanswered, or answered them twice](exports/the-bridge-lost-its-place.md)
 - [A test's Kafka broker drew one port twice](exports/two-listeners-drew-one-port.md)
 
@@ -349,6 +359,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A name was taken for a duplicate's code](files/a-name-was-taken-for-a-duplicates-code.md)
 - [A packed message vanished](files/a-packed-message-vanished.md)
 - [A return that was only pending undid its payment](files/a-pending-return-was-booked.md)
+- [A scheme's own code passed for one of ISO's, by its shape](files/a-private-code-had-isos-shape.md)
 - [A flag's reason, or another payment's state, refused a sound row](files/a-reason-or-another-payment-refused-a-row.md)
 - [A refused row decided how a whole file was read](files/a-refused-row-settled-the-spelling.md)
 - [A rejected bulk partly stood, and a rejected return stood whole](files/a-rejected-bulk-partly-stood.md)
@@ -401,6 +412,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A file's time in the repeated hour was guessed](files/the-repeated-hour-was-guessed.md)
 - [Wrong answers that had left the known issues](files/the-same-bytes.md)
 - [A title was taken for the header, and `high-risk.csv` was skipped](files/title-taken-for-header.md)
+- [Two banks' credits clashed in their ids](files/two-banks-credits-clashed.md)
 
 ## Names and resends
 
@@ -443,14 +455,18 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A bank of large requests lost its share (open for a bank near its share)](overload/a-bank-of-large-requests-lost-its-share.md)
 - [The burst after a pause timed itself out (open in part)](overload/a-burst-timed-itself-out.md)
 - [A first guess kept the limits too low, and a new load was refused](overload/a-first-guess-kept-the-limits-low.md)
+- [A flagged provider tripled the cost of every check](overload/a-flagged-provider-tripled-every-check.md)
 - [One bank's flood timed out a calm bank for as long as it lasted](overload/a-flood-timed-out-a-calm-bank.md)
 - [A flood was spared as if it had sat out a stall](overload/a-flood-was-spared-as-a-stall.md)
+- [A hard search on a helper blocked its token for two seconds](overload/a-helpers-hard-search-blocked-its-token.md)
 - [A pause of a busy machine failed the test of the basic sample](overload/a-pause-failed-the-samples-test.md)
 - [A restored cluster refused banks for the checks that it had inherited](overload/a-restored-cluster-refused.md)
+- [A retention had all nodes read at once, as fast as they could](overload/a-retention-set-all-nodes-reading.md)
 - [A calm bank was shed for what it seemed as a flood began](overload/a-share-was-judged-too-early.md)
 - [A cluster that started under load timed out hundreds of transfers](overload/a-start-under-load-timed-out.md)
 - [An admin's token was charged for no searches](overload/an-admins-token-paid-for-no-searches.md)
 - [A short stall early in a load passed for a surge](overload/an-early-stall-passed-for-a-surge.md)
+- [Backlogs pushed new transfers out](overload/backlogs-pushed-new-transfers-out.md)
 - [One line with the payee `N/A` timed out the good lines of its request](overload/bad-line-timed-out-its-neighbours.md)
 - [One bank's malformed lines stalled a node's other banks](overload/bad-lines-stall-other-banks.md)
 - [Garbage counted as a full heap](overload/garbage-counted-as-a-full-heap.md)
@@ -462,7 +478,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [On noisy hosts, refusals came seconds after a flood](overload/refusals-outlasted-a-flood.md)
 - [Three ways in which a reply comes late (open)](overload/replies-that-come-late.md)
 - [A dozen status reports from the hub ended a node](overload/status-reports-filled-the-heap.md)
+- [Admission's target had no bounds](overload/the-target-had-no-bounds.md)
 - [Which timed checks fail, and why (open)](overload/the-timed-suites-fail.md)
+- [Thousands of small reads could overdraw the heap's account](overload/thousands-of-small-reads-overdrew-the-heaps-account.md)
 - [After a stall, two waits added up to a late alert](overload/two-waits-made-an-alert-late.md)
 
 ## Disks, backups and upgrades
@@ -539,6 +557,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A shorter retention needed room before it gave any](time/a-retention-needed-room-first.md)
 - [A node that woke repeated a refusal of stamps that had ended](time/a-woken-node-repeated-a-refusal.md)
 - [An outage in which the log kept its leader counted as age](time/an-outage-counted-as-age.md)
+- [`bench` timed alerts from attempts that had saved nothing](time/bench-timed-alerts-from-attempts-that-saved-nothing.md)
 - [Correcting a short `records` left `edges` short](time/edges-stayed-short.md)
 - [One clock that was ahead for a moment moved all later stamps](time/one-clock-moved-all-stamps.md)
 - [While two seats moved, two wrong clocks moved all stamps](time/seats-moved-past-wrong-clocks.md)

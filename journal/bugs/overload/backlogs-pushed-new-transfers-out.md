@@ -7,8 +7,12 @@
 **Cause.** The client's budget for resends grew by a tenth of the new calls and 500 a second, and shrank only by refused resends. So that many were refused until the backlog was gone.
 After a second's patience, releases of clean timeouts took all that they could beside an idle writer, though the cores were full. We infer this part from the timing.
 
-**Fix.** A resend earns 1.125 tokens if it is prompt and nothing has been refused for a second, and else 0.625. The trickle is 100 a second. While transfers wait, releases get a tenth of the decisions at most.
+**Fix.** While transfers wait, releases get a tenth of the decisions at most. **The resends' part is still open.**
 
-**Tests.** `RetryBudgetTest` and `ReleasePaceTest`. Their cases for the old rules were replaced. `bench/upsets` shows it on real nodes.
+**A fix that we took back.** A resend earned 1.125 tokens if it was prompt and nothing had been refused for a second, and else 0.625, beside a trickle of 100 a second. That cut a restart's refusals to a third.
+But a second reader (a model) saw that the quickest answer never aged, and stood for requests of all sizes. So on a sound cluster, batches or one refusal a second held a client to 267 resends a second, and a stall's backlog would expire unsent.
+That is worse than a refusal. The commits are "client: let resends take only what the cluster has to spare" and "client: give resends their earlier budget back".
 
-**Cost.** Backlogs clear later, so more resends reach the end of their time: see [the figures](../../a-dip-near-the-capacity.md#what-stayed). In a lasting overload a stall's timeouts wait longer for their release.
+**Tests.** `ReleasePaceTest`. Its case for the old rule asked for over 12,000 releases while transfers wait, and now asks for about 200. `bench/upsets` shows it on real nodes.
+
+**Cost.** In a lasting overload a stall's timeouts wait longer for their release.
