@@ -18,6 +18,7 @@ Until `upgrade --finish`, the cluster runs in format 6 beside nodes of 0.4.0, an
 | A request stores no effect, and ends once its outcome is saved. No outcome of the folder's token waits | The effect is worked out at the approval | `LogRule.OUTCOMES_WAIT_AS_ASKED` |
 | `Thing.Remarks`, `LogRule.REMARKS_ARE_WRITTEN`, and the question `ReportsAgainst` | A release or false alarm does not pass a note, report or new flag | The rule, and `WarningSearch` |
 | `LedgerState.bankMules`, `LogRule.BOUNDS_TOKENS_AND_MULES` | [Limits on flags and tokens](bugs/api/flags-and-tokens-had-no-bound.md) | The rule |
+| `LogRule.GIVES_UP_STALE_TRANSFERS`, and a position in every batch of transfers | [A batch that lay in the network](bugs/cluster/a-cut-off-node-saved-a-transfer-again.md) | The rule |
 | `LogRule.NOTES_FORMER_BANKS` | [A bank outlives its token](bugs/casework/a-bank-was-forgotten-with-its-token.md) | The rule |
 | `LogRule.GUARDS_REPORTS`, and so requests on cases | [One name ends no report](bugs/casework/one-name-ended-reports.md) | The rule |
 | `Action.Report.firstAt` | A report that is sent again keeps its verdict | `FraudReports` |

@@ -13,7 +13,7 @@ The empty batch has the same number, so the sender's order has no gap, and the l
 
 | Other design | Why not |
 | --- | --- |
-| A position in each batch, which the ledger holds against its cutoff | It would also catch bytes that lay in a socket. But it changes the format of the log's most frequent entry, and a node that is behind would lose new transfers. Not built |
+| A position in each batch, which the ledger holds against its cutoff | It would also catch bytes that lay in a socket. But it changes the format of the log's most frequent entry, and a node that is behind would lose new transfers. Built later, see below |
 | Drop the batch | The sender's later batches would be out of turn for ever |
 | A life that follows `records` | One rule for all clusters is tested by every long cut |
 
@@ -22,6 +22,12 @@ Rings without `time` were then missed. We had thought of each batch alone. Now a
 
 **What lay in a socket.** That tester then froze the member through which a node [reached the leader](a-bridged-partition-timed-out.md). When it woke, it passed the old batch on, in 5 of 5 runs on seven nodes.
 A member that has stood still for 1.5 s now passes nothing on until it has run for a second. A frozen leader, and a bank's request to a frozen node, gave one row in that tester's runs.
+
+**What lay in the network.** The first test below later failed in the simulator, with the second copy just as the cut was mended.
+A simulated cut holds its first frames in half of all cases, as a connection does that outlives it, and the batch had left before it lapsed. The test had passed by that draw, which unrelated changes moved.
+No rule of the sender can reach such bytes, so the log now judges too. From format 7, every batch of transfers cites its node's last position, in the field that format 5 made for look-ups.
+The ledger gives the batch up if a later position is both forgotten and over 5 s old. The second condition keeps a short retention from refusing prompt transfers.
+It costs up to 10 bytes a batch, by the layout; the speed was not measured. Until `upgrade --finish`, only the earlier defences hold.
 
 **Tests.** `RetentionTest.aNodeThatWasCutOffForLongerDoesNotSaveAgainWhatItWasGivenBefore`, `LargeRequestsTest.noLineIsSavedBehindOneThatWasGivenUpInACut`, and `DetoursTest.aMemberThatWakesPassesOnNoTransferThatARetentionHasForgottenMeanwhile`.
 

@@ -456,13 +456,25 @@ public final class Ledger {
         return files.hasRoomFor(chunk, format);
     }
 
+    /** The position for a batch of transfers to cite as it leaves, so that the log can tell its age wherever it lies meanwhile. */
+    public long positionToCite() {
+        return LogRule.GIVES_UP_STALE_TRANSFERS.holdsIn(format) ? lastPosition : Proposal.Transfers.NO_LOOK_UP;
+    }
+
+    /** Whether a copy may have been saved and forgotten since. No retention, however short, makes a prompt batch stale. */
+    private boolean isStale(long cited) {
+        return LogRule.GIVES_UP_STALE_TRANSFERS.holdsIn(format)
+                && cited < policy.cutoff().records()
+                && cited < aging.progressAtAge(Proposal.Transfers.LIFE_MICROS).position();
+    }
+
     private void save(byte[] packed, Ending ending, List<Change> changes) {
         var accepted = new AcceptedTransfers(packed, lastPosition, stamps, ending);
         for (var batch = new LiveBatches(packed); batch.nextBatch(); ) {
             accepted.read(
                     batch,
                     isInTurn(batch.sender, batch.sequence, changes),
-                    preconditions.uuids().knowsAllAfter(batch.lookedUpAt));
+                    preconditions.uuids().knowsAllAfter(batch.lookedUpAt) && !isStale(batch.lookedUpAt));
         }
         var transfers = new SavedEvents.Batch(
                 LogRule.JOINS_SPELLINGS.holdsIn(format)

@@ -46,7 +46,9 @@ enum LogRule {
     /** A bank's token that expires leaves a note of its bank. */
     NOTES_FORMER_BANKS(7),
     /** There are only so many tokens, and only so many mules that banks have flagged. */
-    BOUNDS_TOKENS_AND_MULES(7);
+    BOUNDS_TOKENS_AND_MULES(7),
+    /** Transfers are given up if a retention has forgotten something that was saved while they were under way. */
+    GIVES_UP_STALE_TRANSFERS(7);
 
     private final int since;
 

@@ -53,6 +53,9 @@ public sealed interface Proposal {
     record Transfers(byte[] packed) implements Proposal {
         public static final long NO_LOOK_UP = Long.MAX_VALUE;
 
+        /** The log calls no younger batch stale. It is part of the format. */
+        static final long LIFE_MICROS = 5_000_000;
+
         public Transfers(BatchId id, List<Transfer> transfers) {
             this(id, transfers, NO_LOOK_UP);
         }

@@ -295,7 +295,7 @@ public final class Ingest implements Intake {
             }
             earliestNanos = ticket.arrivedNanos - earliestNanos < 0 ? ticket.arrivedNanos : earliestNanos;
         }
-        long lookedUpAt = tickets.stream().mapToLong(it -> it.lookedUpAt).min().orElseThrow();
+        long lookedUpAt = tickets.stream().mapToLong(it -> it.lookedUpAt).reduce(ledger.positionToCite(), Math::min);
         lookUps.add(lookedUpAt);
         // Even an empty batch leaves, so that a resend among those held back is looked up in a current ledger.
         outbox.sendTransfers(
