@@ -271,6 +271,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 - [A restart forgot how far the log is trimmed](cluster/a-restart-forgot-the-trim-point.md)
 - [A returning node knew nobody](cluster/a-returning-node-knew-nobody.md)
 - [One rotten segment made six members wait for a dead one (mended)](cluster/a-rotten-segment-made-six-wait.md)
+- [A serving node waited for the sixth seat after an outage of the log](cluster/a-serving-node-waited-for-the-sixth-seat.md)
 - [A site was ready before the log had its sixth seat again (mended)](cluster/a-site-was-ready-before-its-seat.md)
 - [A slow leader stayed while admission refused (mended)](cluster/a-slow-leader-stayed-while-admission-refused.md)
 - [A node whose writer stalled as it got back in touch refused transfers](cluster/a-stalled-writer-refused-after-a-return.md)

@@ -37,6 +37,27 @@ class SeatCountTest {
         hub.healAndCheck();
     }
 
+    @Test
+    void aNodeThatWasReadyWithFiveSeatsIsReadyAgainAfterAnOutageOfTheLog() {
+        var hub = SimulatedCluster.withSeed(1, Shape.FIVE_NODES.withLatecomers(1));
+        var added = hub.hosts.getLast();
+        hub.runUntil("it is ready", added::isReady);
+        hub.log.holdsSeats = true;
+        new Operator(hub).addLatecomers();
+        hub.runUntil("it is named", () -> hub.witness.placement().seats().contains(added.id));
+
+        var starts = hub.hosts.subList(0, 3).stream().map(hub.faults::kill).toList();
+        hub.runUntil("it is out of touch", () -> !added.isReady());
+        starts.forEach(Runnable::run);
+        hub.runFor(ofSeconds(5));
+
+        assertThat(hub.log.seats()).hasSize(5);
+        assertThat(added.isReady()).isTrue();
+        hub.log.holdsSeats = false;
+        hub.runUntil("it has a seat", () -> hub.log.seats().size() == 6);
+        hub.healAndCheck();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void theLeadersSiteIsLostWhileAnotherMemberRestarts(long seed) {

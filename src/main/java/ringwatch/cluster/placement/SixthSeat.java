@@ -12,7 +12,8 @@ import ringwatch.cluster.ledger.Placement;
 
 /**
  * Once all nodes are ready, an operator may count on six members. So when a site returns, the first of its nodes that could take the
- * sixth seat is not ready until some node has. Owned by the front loop.
+ * sixth seat is not ready until some node has. A node that finds the same members as when it was ready has cost the log no seat, and
+ * does not wait. Owned by the front loop.
  */
 public final class SixthSeat {
     /** The leader may find no room for the log on any node, or name only nodes that are ready, as that of 0.4.0 does. */
@@ -22,6 +23,9 @@ public final class SixthSeat {
     private final Supplier<Set<Integer>> seated;
     private boolean isReturning = true;
     private OptionalLong sinceNanos = OptionalLong.empty();
+
+    /** It never shrinks, since a node may see its site lose a seat before it knows that it is away. */
+    private Set<Integer> readyWith = Set.of();
 
     public SixthSeat(int self, Supplier<Set<Integer>> seated) {
         this.self = self;
@@ -35,17 +39,22 @@ public final class SixthSeat {
 
     /** For a node that is ready in every other way. */
     public boolean isAwaited(Placement placement, long nowNanos) {
-        if (!isReturning) {
-            return false;
+        var sitting = seated.get();
+        isReturning = isReturning && (readyWith.isEmpty() || !readyWith.equals(sitting)) && waits(placement, nowNanos);
+        if (!isReturning && sitting.size() >= readyWith.size()) {
+            readyWith = sitting;
         }
+        return isReturning;
+    }
+
+    private boolean waits(Placement placement, long nowNanos) {
         boolean isNamed = placement.voters().size() == ClusterConfig.MOST_SEATS;
         if (sinceNanos.isEmpty() && (isNamed ? isNewcomer(placement) : isNextInLine(placement))) {
             sinceNanos = OptionalLong.of(nowNanos);
         }
-        isReturning = sinceNanos.isPresent()
+        return sinceNanos.isPresent()
                 && seated.get().size() < ClusterConfig.MOST_SEATS
                 && (isNamed || (isNextInLine(placement) && nowNanos - sinceNanos.getAsLong() < PATIENCE_NANOS));
-        return isReturning;
     }
 
     private boolean isNewcomer(Placement placement) {
