@@ -537,3 +537,7 @@ bench/soak results --dir hub --nodes I --rate 3000 --start-at EPOCH_SECOND  # on
 
 This runs `bench` under a short retention while nodes are stopped, frozen, killed and emptied, with backups and audits between.
 It records each second's latency, disk and memory. [The journal](an-hour-under-faults.md) has one such run.
+
+## Release 0.4.0 at full size
+
+The manual's tables for that release are in [the fourth](where-the-time-goes.md#the-fourth-question) and [the fifth run](where-the-time-goes.md#the-fifth-question).

@@ -42,7 +42,7 @@ Taking the shops away made the tail longer at first, with up to 14 rounds. Their
 
 - **The reading itself misses the target.** At full size and 30,000 a second, in one run that still waited 15 s, it timed out 17 percent from the first second, and ended after 60 to 95 s. We had guessed half a minute, and few timeouts. From then on all was normal under the flag, with 0.012 percent.
   It took 1.1 cores of each machine, of which 1.65 were busy before, and the check loops waited four times as long for a core.
-  Resting between waves cannot cure that: at a tenth of the pace it takes over ten minutes, in which either the mule is unflagged or the checks list links. The work has to shrink, so it has to be shared out. The wait of 50 s was not run at full size.
+  Resting between waves cannot cure that: at a tenth of the pace it takes over ten minutes, in which either the mule is unflagged or the checks list links. The work has to shrink, so it has to be shared out. With the wait of 50 s, [a later run](where-the-time-goes-in-0.5.md#the-seventh-question) refused from the first seconds, and for over two minutes.
 - It is for flagged hubs of 500,000 transfers in all, and fewer on a small heap. Larger ones cost what they did, and so does a mule that grew past 20,000 while it was flagged, until its filter is next built or loaded.
 - The surroundings are not stored, so a node reads them again after each start.
 
@@ -58,7 +58,7 @@ What stood out was the background.
 | Over 90 ms | 0.21% | 0.13 to 0.15% | 0.06 to 0.12% |
 | A node's background questions in all | 2,400 | 153,000 | 148,000 |
 
-Both found the same share of rings and mules in each stage. The background is the new mule filter, and grows with the scale. Its long waves now rest, which a test shows. We have no run of a retention alone at full size.
+Both found the same share of rings and mules in each stage. The background is the new mule filter, and grows with the scale. Its long waves now rest, which a test shows. At full size a retention alone then timed out 1,000 transfers and refused none, in one run.
 
 ## A rebuild that seemed never to end
 
