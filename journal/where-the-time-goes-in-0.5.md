@@ -15,7 +15,7 @@ Each run was made once, in this order, and no approval was searched again.
 | Code | Run | Steal | p50; p99, ms | Timeouts | Refusals | Result |
 | --- | --- | ---: | --- | ---: | ---: | --- |
 | Before | 30,000 a second, for 60 s | 0.30 | 50; 90\* | 0.03% | 0 | 1,314 µs a transfer |
-| Before | A provider with 100,000 transfers each way is flagged, for 40 s | 0.28 | | 57,000 | 1.0 million | **Miss.** It decided 21,000 a second until the flag was removed. The answers that `bench` called wrong were, in the five that we read, alerts for this mule, of which it knew nothing |
+| Before | A provider with 100,000 transfers each way is flagged, for 40 s | 0.28 | | 57,000 | 1.0 million | **Miss.** It decided 21,000 a second until the flag was removed. `bench` called about 2,100 answers wrong. The five that we read were alerts that ended at no mule: it judges by the present flags, and we had removed this one. With the flag left on, a later run had none |
 | Before | A ramp to 70,000 in 105 s, on code that this overload had warmed | 0.09 | 49; 88\* at 50,000 | 0.02% at 50,000, and 0.1 to 1.2 from 65,000 | 0 | It did not give way. 986 µs at 50,000 |
 | After | 30,000 for 240 s, through the log's trials and six planned moves of the lead | | 44 to 47; 85 to 93 | 0.017% | 0 | Passed at all five clients. No move added a timeout that we could see |
 | After | All writers held for 2 s | | | 48,000 | 32,000 | **Miss.** Normal 4 s after its end |
